@@ -1437,6 +1437,19 @@ components:
         evictions: {type: integer, description: "How many earlier attempts were evicted for a share, or killed for what others used. Missing if none was."}
         files: {type: string, description: "The digest of the set of files that it collected, if there are any."}
         output_lost: {type: boolean, description: "It started, and the result lacks what it printed. Its peer may still have that."}
+        long_output: {$ref: "#/components/schemas/LongOutput"}
+        long_stderr: {$ref: "#/components/schemas/LongOutput"}
+    LongOutput:
+      type: object
+      description: A stream that the result does not hold whole, as it is too long or is not text.
+      required: [bytes, place]
+      properties:
+        bytes: {type: integer, format: int64, description: How many were printed.}
+        digest: {type: string, description: "The SHA-256 of the bytes that are kept, which are all of them or the first MiB and the last 7. Missing if the place is `nowhere`."}
+        place:
+          type: string
+          enum: [store, peer, nowhere]
+          description: "Where those were when the result was recorded. With `peer`, only the peer that ran it had them, and it copies them to the file store as soon as that takes them. With `nowhere`, its disk refused some."
     ResultPage:
       type: object
       required: [tasks, next]

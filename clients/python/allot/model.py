@@ -168,11 +168,25 @@ class Submission:
 
 
 @dataclass(frozen=True)
+class LongOutput:
+    """A stream that a result does not hold whole.
+
+    `place` is where it was when the result was recorded: in the file "store", only on its "peer",
+    which copies it when it can, or "nowhere". `digest` is the SHA-256 of the bytes that are kept.
+    """
+
+    bytes: int
+    place: Literal["store", "peer", "nowhere"]
+    digest: str | None = None
+
+
+@dataclass(frozen=True)
 class Result:
     """The one recorded result of a task. `exit_code` is None if it was cancelled or lost.
 
     `output` and `stderr` are text, and but for `Client.run` only the last 4 KiB of each stream.
-    `Client.output` gives the exact bytes. `files` is the digest of the set that it collected.
+    `Client.output` gives the exact bytes, and `long_output` and `long_stderr` say where those are
+    if the text is not all. `files` is the digest of the set that it collected.
     """
 
     output: str
@@ -194,6 +208,8 @@ class Result:
     output_lost: bool = False
     evictions: int = 0
     files: str | None = None
+    long_output: LongOutput | None = None
+    long_stderr: LongOutput | None = None
 
     @property
     def slowing(self) -> str | None:
@@ -275,7 +291,10 @@ class Task:
     def from_json(body: Json) -> "Task":
         known = known_fields(Task, body)
         if known.get("result") is not None:
-            known["result"] = Result(**known_fields(Result, known["result"]))
+            result = known_fields(Result, known["result"])
+            for name in {"long_output", "long_stderr"} & result.keys():
+                result[name] = LongOutput(**known_fields(LongOutput, result[name]))
+            known["result"] = Result(**result)
         if known.get("request") is not None:
             known["request"] = TaskRequest.from_json(known["request"])
         if ends := known.get("earlier_attempts"):

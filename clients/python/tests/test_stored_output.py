@@ -1,42 +1,67 @@
-"""Long output is copied to the file store."""
+"""A result says truly where its long output is."""
 
+import hashlib
 import json
-import unittest
+import time
 from typing import Any
 
+from allot import LongOutput, TaskRequest
+
 from .local_pool import PoolTestCase
+
+PRINTED = "".join(f"{row}\n" for row in range(1, 5001)).encode()
+DIGEST = hashlib.sha256(PRINTED).hexdigest()
 
 
 class OutputCase(PoolTestCase):
     lanes = "lanes: {a: {weight: 1}}"
 
+    def setUp(self) -> None:
+        super().setUp()
+        self.store = self.folder / "allot/pool/file-store"
+        self.allot("submit", "--lane=a", "--wait", "--collect=made", "--", "touch", "made")
+
     def read(self, *arguments: str) -> Any:
         return json.loads(self.allot(*arguments, "--json"))
 
-    def print_and_lose_the_peer(self) -> str:
-        words = ("--lane=a", "--key=long", "--", "seq", "5000")
-        task_id = self.allot("submit", *words).strip()
-        self.allot("submit", "--wait", *words)
-        task = self.read("task", task_id)
+    def print_to(self, place: Any) -> str:
+        task = self.client.wait(self.client.run(TaskRequest("a", command=["seq", "5000"])).id)
+        assert task.result
+        self.assertEqual(task.result.long_output, LongOutput(len(PRINTED), place, DIGEST))
+        self.assertIsNone(task.result.long_stderr)
+        return task.id
+
+    def index_of_peer(self, task_id: str) -> int:
         addresses = {peer["id"]: peer["address"] for peer in self.read("peers")["peers"]}
         plans = json.loads((self.folder / "allot/pool/pool.json").read_text())["peers"]
-        indexes = {plan["address"]: plan["index"] for plan in plans}
-        self.kill_peer(indexes[addresses[task["result"]["peer"]]])
-        return task_id
+        indexes = {plan["address"]: int(plan["index"]) for plan in plans}
+        return indexes[addresses[self.read("task", task_id)["result"]["peer"]]]
 
 
 class StoredOutput(OutputCase):
     def test_output_outlasts_its_peer(self) -> None:
-        self.assertEqual(len(self.allot("logs", self.print_and_lose_the_peer()).split()), 5000)
+        task_id = self.print_to("store")
+        self.assertIn("in the file store", self.allot("task", task_id))
+        self.kill_peer(self.index_of_peer(task_id))
+        self.assertEqual(self.allot("logs", task_id).encode(), PRINTED)
 
 
 class OwedOutput(OutputCase):
-    @unittest.expectedFailure
-    def test_output_from_an_outage_outlasts_its_peer(self) -> None:
-        """N5, recheck-keep-7: a copy that is owed ends with its peer's process."""
-        store = self.folder / "allot/pool/file-store"
-        self.allot("submit", "--lane=a", "--wait", "--collect=made", "--", "touch", "made")
-        away = store.rename(store.with_name("away"))
-        task_id = self.print_and_lose_the_peer()
-        away.rename(store)
-        self.assertEqual(len(self.allot("logs", task_id).split()), 5000)
+    def test_output_from_an_outage_is_said_to_be_on_its_peer_which_owes_it_after_a_crash(
+        self,
+    ) -> None:
+        away = self.store.rename(self.store.with_name("away"))
+        task_id = self.print_to("peer")
+        self.assertIn("only on its peer", self.allot("task", task_id))
+        index = self.index_of_peer(task_id)
+        self.kill_peer(index)
+        away.rename(self.store)
+        time.sleep(1)
+        self.allot("up")
+
+        deadline = time.monotonic() + 60
+        while not any(self.store.glob(f"lanes/*/output/*{DIGEST}*")):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+        self.kill_peer(index)
+        self.assertEqual(self.allot("logs", task_id).encode(), PRINTED)

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param outputLost true if it started, and the result lacks what it printed
  * @param evictions how many earlier attempts were evicted, at no charge; null if none was
  * @param files the digest of the {@link FileSet} that it collected; null if there is none
+ * @param longOutput where all of its standard output is; null if {@code output} is all of it
+ * @param longStderr the same for its standard error
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -45,7 +47,9 @@ public record Result(
     @Nullable Double meanSpeed,
     @Nullable Boolean outputLost,
     @Nullable Integer evictions,
-    @Nullable String files) {
+    @Nullable String files,
+    @Since(7) @Nullable LongOutput longOutput,
+    @Since(7) @Nullable LongOutput longStderr) {
   /** Begins the part of a success's reason that names the globs which matched nothing. */
   public static final String NOTHING_TO_COLLECT = "it left no file to collect for ";
 
@@ -78,7 +82,13 @@ public record Result(
         null,
         null,
         null,
+        null,
+        null,
         null);
+  }
+
+  public @Nullable LongOutput longOutput(Output.Stream stream) {
+    return stream == Output.Stream.STDOUT ? longOutput : longStderr;
   }
 
   /**

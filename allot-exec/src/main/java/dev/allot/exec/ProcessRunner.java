@@ -244,10 +244,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     private void report(Exit exit, Consumer<Exit> onExit) {
       outputs.end(output, exit.code() == 0 && !exit.killed());
-      FileSupply supply = files;
-      if (supply != null) {
-        outputs.offer(output, exit, supply);
-      }
+      run.keptOutput(outputs.offer(output, exit, files));
       answer(() -> onExit.accept(run.timed(exit)));
     }
   }
@@ -262,6 +259,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   }
 
   public void useFileStore(FileSupply supply) {
+    supply.takeOutputFrom(outputs.files());
     files = supply;
   }
 

@@ -56,16 +56,4 @@ public final class NoFileStore implements FileSupply {
     search.run();
     return search;
   }
-
-  @Override
-  public void keepOutput(
-      Runner.Launch launch,
-      Output.Stream stream,
-      boolean isLong,
-      LongFunction<Runner.@Nullable Output> from) {}
-
-  @Override
-  public boolean owesOutput() {
-    return false;
-  }
 }

@@ -3,6 +3,8 @@ package dev.allot.filestore;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.exec.config.EndedStream;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.allot.api.ApiError;
@@ -72,7 +74,11 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final Sweeper sweeper;
   private final Log log;
   private final StoredOutput output;
+  private final OutputCopies copies;
   private final boolean mayVanish;
+  private final ExecutorService copiers =
+      Executors.newFixedThreadPool(
+          OutputCopies.THREADS, Thread.ofPlatform().daemon().name("allot-copies-", 1).factory());
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("allot-store-", 1).factory());
   private final ScheduledExecutorService chores =
@@ -87,14 +93,17 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     quotas = new Quotas(store);
     outputs = new JobOutputs(store, pool);
     this.mayVanish = mayVanish;
-    output = new StoredOutput(store, quotas, pool, threads, mayVanish, log);
+    output = new StoredOutput(store, quotas, pool, mayVanish, log);
+    var notes = new OwedNotes(cacheFolder.resolveSibling("owed-output"), log);
+    copies = new OutputCopies(output, notes, copiers, Ticker.systemTicker(), mayVanish, log);
+    copies.inherit();
     long cacheBytes =
         requireNonNullElse(
             config.cacheBytes(),
             Files.createDirectories(cacheFolder).toFile().getUsableSpace() / CACHE_PARTS);
     cache = new FileCache(cacheFolder, cacheBytes, space, threads, log);
     sweeper = new Sweeper(store, pool, cacheFolder.resolveSibling("held-pins"), log);
-    for (Runnable chore : List.<Runnable>of(store::review, output::retry, sweeper::review)) {
+    for (Runnable chore : List.<Runnable>of(store::review, copies::retry, sweeper::review)) {
       var _ = chores.scheduleWithFixedDelay(chore, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
     }
   }
@@ -262,24 +271,31 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
-  public void keepOutput(
-      Runner.Launch launch,
-      Output.Stream stream,
-      boolean isLong,
-      LongFunction<Runner.@Nullable Output> from) {
-    if (mayVanish || (isLong && pool.isAt(6))) {
-      output.keep(launch, stream, from);
-    }
+  public void takeOutputFrom(EndedStream.Source source) {
+    output.takeFrom(source);
+  }
+
+  @Override
+  public boolean mayVanish() {
+    return mayVanish;
+  }
+
+  @Override
+  public List<EndedStream> keepOutput(List<EndedStream> streams) {
+    boolean byDigest = pool.isAt(7);
+    List<EndedStream> stored = copies.keep(streams);
+    return byDigest ? stored : List.of();
   }
 
   @Override
   public boolean owesOutput() {
-    return output.owesAny();
+    return copies.holdsExit();
   }
 
   @Override
   public void close() {
     chores.shutdownNow();
+    copiers.shutdownNow();
     threads.shutdownNow();
   }
 }

@@ -1,8 +1,16 @@
 package dev.allot.filestore;
 
+import static java.util.Objects.requireNonNull;
+import static dev.allot.api.OutputQuery.PIECE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.Function;
+import java.util.Objects;
+import dev.allot.exec.output.OutputFile;
+import dev.allot.exec.config.EndedStream;
+import dev.allot.api.LongOutput;
+import com.google.common.primitives.Bytes;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
@@ -39,27 +47,22 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies of tasks' output, which outlive the peers that made them. No result waits long for one.
+ * Copies of tasks' output in the store, which outlive the peers that made them. A result names its
+ * copy by digest. An attempt that may give no result has an object under its number too.
  */
-public final class StoredOutput {
-  private static final long WAIT_SECONDS = 5;
-  private static final long STABLE_PEERS_WAIT_SECONDS = 1;
-  private static final int MOST_OWED = 10_000;
-  private static final long LONGEST_PAUSE_SECONDS = 60;
-
-  /** A stable peer's exit waits no longer for a store that takes nothing, or a roll would stall. */
-  private static final long EXIT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final long LAST_TRY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** About a minute's retries. A lane that is still unknown by then has died. */
-  private static final int MOST_LOOKS_FOR_A_LANE = 120;
-
-  private static final int AT_ONCE = 4;
+public final class StoredOutput implements OutputCopies.Writer {
+  private static final int HEAP_PARTS = 16;
   private static final int DIGEST_CHARS = 64;
 
-  /** An object is the digest of this record, and then the record. */
-  record Copy(List<Runner.Output> pieces, @Since(6) @Nullable String peer) {
+  /**
+   * An attempt's object is the digest of this record, and then the record.
+   *
+   * @param whole names the object that has the bytes, in place of the pieces
+   */
+  record Copy(
+      List<Runner.Output> pieces,
+      @Since(6) @Nullable String peer,
+      @Since(7) @Nullable LongOutput whole) {
     /**
      * A restored pool gives out attempts again, so the copy may be of a run that it has forgotten.
      */
@@ -84,202 +87,123 @@ public final class StoredOutput {
     }
   }
 
-  /** The lane is looked up late, as this peer may not have heard of it yet. */
-  private record Owed(
-      long identity,
-      String key,
-      String peer,
-      LongFunction<Runner.@Nullable Output> from,
-      AtomicInteger looksLeft) {}
-
   private final WatchedStore store;
   private final Quotas quotas;
   private final PoolFacts pool;
-  private final ExecutorService threads;
   private final Log log;
   private final boolean mayVanish;
-  private final Queue<Owed> owed = new ArrayBlockingQueue<>(MOST_OWED);
-  private final Semaphore turns = new Semaphore(AT_ONCE, true);
+  private final HeapBudget heap = HeapBudget.partOfHeap(HEAP_PARTS);
+  private volatile EndedStream.@Nullable Source source;
 
-  /** Those that are owed, or being written. */
-  private final AtomicInteger unsettled = new AtomicInteger();
-
-  /**
-   * When a copy was last made or turned down for good, or else when this peer began to owe some.
-   */
-  private volatile long movedAtNanos;
-
-  private volatile long askedAtNanos = System.nanoTime() - EXIT_PATIENCE_NANOS;
-  private volatile long exitBeganAtNanos = askedAtNanos;
-  private volatile long retryAtNanos = System.nanoTime();
-
-  /** Only the thread that retries uses it. */
-  private long pauseSeconds;
-
-  /** A reader asks for a stream in several pieces. */
+  /** Objects that have passed their check. A reader asks for a stream in several pieces. */
   private final Cache<String, Copy> lately =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(8).softValues().build();
 
-  StoredOutput(
-      WatchedStore store,
-      Quotas quotas,
-      PoolFacts pool,
-      ExecutorService threads,
-      boolean mayVanish,
-      Log log) {
+  StoredOutput(WatchedStore store, Quotas quotas, PoolFacts pool, boolean mayVanish, Log log) {
     this.mayVanish = mayVanish;
     this.store = store;
     this.quotas = quotas;
     this.pool = pool;
-    this.threads = threads;
     this.log = log;
   }
 
-  void keep(
-      Runner.Launch launch, Output.Stream stream, LongFunction<Runner.@Nullable Output> from) {
-    var copy =
-        new Owed(
-            launch.laneId(),
-            keyOf(
-                launch.laneId(), launch.taskId(), launch.acceptedAtMs(), launch.attempt(), stream),
-            pool.self(),
-            from,
-            new AtomicInteger(MOST_LOOKS_FOR_A_LANE));
-    if (unsettled.get() == 0) {
-      movedAtNanos = System.nanoTime();
-    }
-    unsettled.incrementAndGet();
-    // A slow store must not set the pace of a peer that keeps the output itself.
-    if (awaitsFirstStore() || (!mayVanish && turns.hasQueuedThreads())) {
-      owe(copy);
-      return;
-    }
+  void takeFrom(EndedStream.Source files) {
+    source = files;
+  }
+
+  @Override
+  public boolean serves() {
+    return source != null
+        && pool.id() != null
+        && (mayVanish || pool.hasFileStore())
+        && store.trouble() == null;
+  }
+
+  @Override
+  public OutputCopies.Try write(EndedStream stream) {
+    FileLane lane;
     try {
-      threads
-          .submit(() -> write(copy))
-          .get(mayVanish ? WAIT_SECONDS : STABLE_PEERS_WAIT_SECONDS, TimeUnit.SECONDS);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
-      log.sayRarely("stored output", "a task's output is not in the file store yet: " + e);
-    }
-  }
-
-  /** Whether it owes copies that this peer's exit should wait for. An exit asks again and again. */
-  boolean owesAny() {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - askedAtNanos >= EXIT_PATIENCE_NANOS) {
-      // The store may have been mended during the pause.
-      exitBeganAtNanos = nowNanos;
-      retryAtNanos = nowNanos;
-    }
-    askedAtNanos = nowNanos;
-    return owesAnyAt(nowNanos);
-  }
-
-  boolean owesAnyAt(long nowNanos) {
-    return unsettled.get() > 0
-        && (mayVanish
-            || nowNanos - movedAtNanos < EXIT_PATIENCE_NANOS
-            || nowNanos - exitBeganAtNanos < LAST_TRY_NANOS);
-  }
-
-  private void owe(Owed copy) {
-    if (!owed.offer(copy)) {
-      giveUp("the file store is %,d copies behind".formatted(MOST_OWED));
-    }
-  }
-
-  private void giveUp(String why) {
-    unsettled.decrementAndGet();
-    log.sayRarely("output dropped", "a task's output stays only on this peer: " + why);
-  }
-
-  private boolean awaitsFirstStore() {
-    return !mayVanish && !pool.hasFileStore();
-  }
-
-  /** Call it often, from one thread. */
-  void retry() {
-    if (awaitsFirstStore() || System.nanoTime() - retryAtNanos < 0) {
-      return;
-    }
-    for (int left = owed.size(); left > 0 && store.trouble() == null; left -= AT_ONCE) {
-      List<CompletableFuture<Boolean>> writes =
-          Stream.generate(owed::remove)
-              .limit(Math.min(left, AT_ONCE))
-              .map(copy -> CompletableFuture.supplyAsync(() -> write(copy), threads))
-              .toList();
-      if (writes.stream().map(CompletableFuture::join).toList().contains(false)) {
-        // Each try may take the last room of a nearly full store for a moment.
-        pauseSeconds = Math.min(pauseSeconds + 1, LONGEST_PAUSE_SECONDS);
-        retryAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(pauseSeconds);
-        return;
-      }
-      pauseSeconds = 0;
-    }
-  }
-
-  /** Returns false if the store has refused it, and does not count as away for that. */
-  private boolean write(Owed copy) {
-    turns.acquireUninterruptibly();
-    try {
-      FileLane lane = laneOf(copy);
-      store.confirm();
-      List<Runner.Output> pieces = new ArrayList<>();
-      for (Runner.Output piece = copy.from().apply(0); piece != null; ) {
-        pieces.add(piece);
-        piece = piece.ended() ? null : copy.from().apply(piece.offset() + piece.bytes().length);
-      }
-      byte[] record = Codec.PLAIN.encode(new Copy(pieces, pool.isAt(6) ? copy.peer() : null));
-      byte[] object =
-          ByteBuffer.allocate(DIGEST_CHARS + record.length)
-              .put(FileSets.digest(record).getBytes(UTF_8))
-              .put(record)
-              .array();
-      if (mayVanish) {
-        quotas.put(lane, copy.key(), object);
-      } else if (!putExtra(lane, copy.key() + ObjectKeys.EXTRA, object)) {
-        owe(copy);
-        return false;
-      }
-      movedAtNanos = System.nanoTime();
-      unsettled.decrementAndGet();
+      lane = pool.lane(stream.laneId());
     } catch (IOException _) {
-      owe(copy);
-    } catch (RuntimeException e) {
-      movedAtNanos = System.nanoTime();
-      giveUp(String.valueOf(e.getMessage()));
-    } finally {
-      turns.release();
+      return OutputCopies.Try.UNKNOWN_LANE;
     }
+    long keptBytes = Math.min(stream.bytes(), OutputFile.HEAD_BYTES + OutputFile.RING_BYTES);
+    try (var _ = heap.take(stream.laneId(), 2 * keptBytes)) {
+      store.confirm();
+      return write(stream, lane) ? OutputCopies.Try.STORED : OutputCopies.Try.GONE;
+    } catch (IOException | ApiException e) {
+      log.sayRarely("stored output", "a task's output is only on this peer: " + e.getMessage());
+      return e instanceof ApiException
+          ? OutputCopies.Try.NO_ROOM_IN_LANE
+          : OutputCopies.Try.REFUSED;
+    }
+  }
+
+  /** Returns false if this peer no longer has the stream. */
+  private boolean write(EndedStream stream, FileLane lane) throws IOException {
+    List<Runner.Output> pieces = requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList();
+    String digest = stream.digest();
+    if (pieces.isEmpty() || (digest != null && !digest.equals(FileSets.digest(joined(pieces))))) {
+      return false;
+    }
+    String task = new ObjectKeys(stream.laneId()).outputs(stream.taskId(), stream.acceptedAtMs());
+    var copy = new Copy(pieces, pool.self(), null);
+    if (digest != null && pool.isAt(7)) {
+      put(lane, task + digest, joined(pieces));
+      if (!stream.mayRunAgain()) {
+        return true;
+      }
+      copy =
+          new Copy(
+              List.of(), pool.self(), new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE));
+    }
+    byte[] record = Codec.PLAIN.encode(copy);
+    put(
+        lane,
+        task + nameOf(stream.attempt(), stream.stream()),
+        Bytes.concat(FileSets.digest(record).getBytes(UTF_8), record));
     return true;
   }
 
-  /** A store that has no room for it may still serve files, so it does not count as away. */
-  private boolean putExtra(FileLane lane, String key, byte[] object) throws IOException {
+  private void put(FileLane lane, String key, byte[] object) throws IOException {
+    if (mayVanish) {
+      quotas.put(lane, key, object);
+      return;
+    }
     if (!quotas.takeOutputRoom(lane, object.length)) {
       throw ApiException.invalid("lane " + lane.path() + " has used its room for copies of output");
     }
     try {
-      store.unwatched().put(key, object);
-      return true;
+      store.offer(key + ObjectKeys.EXTRA, object);
     } catch (IOException | RuntimeException e) {
       quotas.returnOutputRoom(lane, object.length);
-      log.sayRarely("stored output", "a task's output is not in the file store yet: " + e);
-      return false;
+      throw e;
     }
   }
 
-  private FileLane laneOf(Owed copy) throws IOException {
-    try {
-      return pool.lane(copy.identity());
-    } catch (IOException unknown) {
-      if (pool.id() == null || copy.looksLeft().decrementAndGet() > 0) {
-        throw unknown;
-      }
-      throw new ApiException(ApiError.Code.NOT_FOUND, "its lane has been removed");
+  /**
+   * Where the rest of a finished task's stream can be, best first. Empty if its result has it all.
+   */
+  public static List<String> keysOf(long lane, Task task, Output.Stream stream) {
+    Result result = task.result();
+    Output tail = result == null ? null : result.output(stream, 0);
+    if (result == null || (tail != null && tail.offset() == 0)) {
+      return List.of();
     }
+    LongOutput whole = result.longOutput(stream);
+    return Stream.of(whole == null ? null : whole.digest(), nameOf(task.attempts(), stream))
+        .filter(Objects::nonNull)
+        .flatMap(name -> keysOf(lane, task, name).stream())
+        .toList();
+  }
+
+  private static List<String> keysOf(long lane, Task task, String name) {
+    String key = new ObjectKeys(lane).outputs(task.id(), task.acceptedAtMs()) + name;
+    return List.of(key, key + ObjectKeys.EXTRA);
+  }
+
+  private static String nameOf(int attempt, Output.Stream stream) {
+    return attempt + "." + stream.name().toLowerCase(Locale.ROOT);
   }
 
   /** What the store has from the query's offset on, or null. */
@@ -288,63 +212,93 @@ public final class StoredOutput {
     if (attempt < 1 || attempt > task.attempts()) {
       return null;
     }
-    for (long lane : pool.lanesSentTo(task.lane())) {
-      Output found = read(lane, task, attempt, query);
-      if (found != null) {
-        return found;
-      }
-    }
-    return null;
-  }
-
-  private @Nullable Output read(long lane, Task task, int attempt, OutputQuery query)
-      throws IOException {
     String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
-    String key = keyOf(lane, task.id(), task.acceptedAtMs(), attempt, query.stream());
-    Copy copy = null;
-    for (String each : List.of(key, key + ObjectKeys.EXTRA)) {
-      Copy found = copy == null ? copyAt(each) : null;
-      if (found != null && found.isOf(task, attempt, query.stream())) {
-        copy = found;
-      } else {
-        lately.invalidate(each);
-      }
-    }
-    if (copy == null) {
-      return null;
-    }
-    for (Runner.Output piece : copy.pieces()) {
-      int from = Math.clamp(query.offset() - piece.offset(), 0, piece.bytes().length);
-      if (from < piece.bytes().length || piece.ended()) {
-        return new Output(
-            attempt,
-            piece.offset() + from,
-            Arrays.copyOfRange(piece.bytes(), from, piece.bytes().length),
-            piece.ended(),
-            file);
+    for (long lane : pool.lanesSentTo(task.lane())) {
+      for (Runner.Output piece : piecesOf(lane, task, attempt, query.stream())) {
+        int from = Math.clamp(query.offset() - piece.offset(), 0, piece.bytes().length);
+        if (from < piece.bytes().length || piece.ended()) {
+          byte[] rest = Arrays.copyOfRange(piece.bytes(), from, piece.bytes().length);
+          return new Output(attempt, piece.offset() + from, rest, piece.ended(), file);
+        }
       }
     }
     return null;
   }
 
-  private @Nullable Copy copyAt(String key) throws IOException {
+  private List<Runner.Output> piecesOf(long lane, Task task, int attempt, Output.Stream stream)
+      throws IOException {
+    Result result = attempt == task.attempts() ? task.result() : null;
+    LongOutput named = result == null ? null : result.longOutput(stream);
+    List<Runner.Output> pieces = named == null ? List.of() : piecesOf(lane, task, named);
+    if (!pieces.isEmpty()) {
+      return pieces;
+    }
+    for (String key : keysOf(lane, task, nameOf(attempt, stream))) {
+      Copy copy = copyAt(key, StoredOutput::ofAttempt);
+      if (copy != null && copy.isOf(task, attempt, stream)) {
+        pieces = copy.whole() == null ? copy.pieces() : piecesOf(lane, task, copy.whole());
+        if (named == null || named.digest() == null || named.digest().equals(FileSets.digest(joined(pieces)))) {
+          return pieces;
+        }
+      }
+      lately.invalidate(key);
+    }
+    return List.of();
+  }
+
+  private List<Runner.Output> piecesOf(long lane, Task task, LongOutput whole) throws IOException {
+    String digest = whole.digest();
+    for (String key : digest == null ? List.<String>of() : keysOf(lane, task, digest)) {
+      Copy copy = copyAt(key, stored -> ofDigest(whole, stored));
+      if (copy != null && endOf(copy.pieces().getLast()) == whole.bytes()) {
+        return copy.pieces();
+      }
+      lately.invalidate(key);
+    }
+    return List.of();
+  }
+
+  private @Nullable Copy copyAt(String key, Function<byte[], @Nullable Copy> check)
+      throws IOException {
     Copy copy = lately.getIfPresent(key);
     byte[] stored = copy == null ? store.get(key) : null;
-    if (stored != null && stored.length > DIGEST_CHARS) {
-      byte[] record = Arrays.copyOfRange(stored, DIGEST_CHARS, stored.length);
-      if (FileSets.digest(record).equals(new String(stored, 0, DIGEST_CHARS, UTF_8))) {
-        copy = Codec.PLAIN.decode(record, Copy.class);
-        lately.put(key, copy);
-      }
+    if (stored != null && (copy = check.apply(stored)) != null) {
+      lately.put(key, copy);
     }
     return copy;
   }
 
-  private static String keyOf(
-      long identity, String taskId, long acceptedAtMs, int attempt, Output.Stream stream) {
-    return new ObjectKeys(identity).outputs(taskId, acceptedAtMs)
-        + attempt
-        + "."
-        + stream.name().toLowerCase(Locale.ROOT);
+  private static @Nullable Copy ofAttempt(byte[] stored) {
+    if (stored.length <= DIGEST_CHARS) {
+      return null;
+    }
+    byte[] record = Arrays.copyOfRange(stored, DIGEST_CHARS, stored.length);
+    return FileSets.digest(record).equals(new String(stored, 0, DIGEST_CHARS, UTF_8))
+        ? Codec.PLAIN.decode(record, Copy.class)
+        : null;
+  }
+
+  /** The object is the stream's head and its ring, so what was cut lies between those. */
+  private static @Nullable Copy ofDigest(LongOutput whole, byte[] kept) {
+    long cut = whole.bytes() - kept.length;
+    if (kept.length == 0 || cut < 0 || !FileSets.digest(kept).equals(whole.digest())) {
+      return null;
+    }
+    List<Runner.Output> pieces = new ArrayList<>();
+    for (int from = 0; from < kept.length; ) {
+      long offset = from < OutputFile.HEAD_BYTES ? from : from + cut;
+      int to = (int) Math.min(kept.length, from + PIECE_BYTES - offset % PIECE_BYTES);
+      pieces.add(new Runner.Output(offset, Arrays.copyOfRange(kept, from, to), to == kept.length));
+      from = to;
+    }
+    return new Copy(pieces, null, null);
+  }
+
+  private static byte[] joined(List<Runner.Output> pieces) {
+    return Bytes.concat(pieces.stream().map(Runner.Output::bytes).toArray(byte[][]::new));
+  }
+
+  private static long endOf(Runner.Output piece) {
+    return piece.offset() + piece.bytes().length;
   }
 }

@@ -30,12 +30,14 @@ final class WatchedStore implements ObjectStore {
   private final ObjectStore store;
   private final Supplier<@Nullable String> pool;
   private final Log log;
-  private final AtomicInteger calls = new AtomicInteger();
+  private final Silence ofCalls = new Silence();
+
+  /** A store may hang for writes alone, as a frozen disk does. */
+  private final Silence ofWrites = new Silence();
 
   /** The largest write that has failed since it last served. A smaller probe might fit. */
   private final AtomicInteger refusedBytes = new AtomicInteger();
 
-  private volatile long heardAtNanos;
   private volatile @Nullable String failure;
   private volatile long probeAtNanos;
   private volatile boolean marked;
@@ -43,6 +45,35 @@ final class WatchedStore implements ObjectStore {
 
   private interface Call<T extends @Nullable Object> {
     T make() throws IOException;
+  }
+
+  /** For how long calls have been open, and none has been answered. */
+  private static final class Silence {
+    private int open;
+    private long heardAtNanos;
+
+    <T extends @Nullable Object> T during(Call<T> call) throws IOException {
+      synchronized (this) {
+        if (open++ == 0) {
+          heardAtNanos = System.nanoTime();
+        }
+      }
+      try {
+        T answer = call.make();
+        synchronized (this) {
+          heardAtNanos = System.nanoTime();
+        }
+        return answer;
+      } finally {
+        synchronized (this) {
+          open--;
+        }
+      }
+    }
+
+    synchronized long nanos() {
+      return open == 0 ? 0 : System.nanoTime() - heardAtNanos;
+    }
   }
 
   WatchedStore(ObjectStore store, Supplier<@Nullable String> pool, Log log) {
@@ -62,7 +93,7 @@ final class WatchedStore implements ObjectStore {
   }
 
   private long quietNanos() {
-    return calls.get() == 0 ? 0 : System.nanoTime() - heardAtNanos;
+    return Math.max(ofCalls.nanos(), ofWrites.nanos());
   }
 
   /** For a peer that must know of an outage though it has no use for the store. */
@@ -86,10 +117,10 @@ final class WatchedStore implements ObjectStore {
               return true;
             }
             if (refusedBytes.get() > 1) {
-              store.put(PROBE, Ballast.noise(refusedBytes.get()));
+              write(PROBE, Ballast.noise(refusedBytes.get()));
               refusedBytes.set(0);
             }
-            store.put(PROBE, new byte[1]);
+            write(PROBE, new byte[1]);
             return true;
           });
       if (due && failure != null) {
@@ -168,14 +199,8 @@ final class WatchedStore implements ObjectStore {
   }
 
   private <T extends @Nullable Object> T watched(Call<T> call) throws IOException {
-    if (calls.get() == 0) {
-      heardAtNanos = System.nanoTime();
-    }
-    calls.incrementAndGet();
     try {
-      T answer = call.make();
-      heardAtNanos = System.nanoTime();
-      return answer;
+      return ofCalls.during(call);
     } catch (IOException | RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("interrupted");
@@ -188,9 +213,20 @@ final class WatchedStore implements ObjectStore {
       var away = new FileSupply.Away(cause);
       log.sayRarely("file store", String.valueOf(away.getMessage()));
       throw away;
-    } finally {
-      calls.decrementAndGet();
     }
+  }
+
+  private boolean write(String key, byte[] bytes) throws IOException {
+    return ofWrites.during(
+        () -> {
+          store.put(key, bytes);
+          return true;
+        });
+  }
+
+  /** A write whose refusal does not count as an outage, as a full store can still be read. */
+  void offer(String key, byte[] bytes) throws IOException {
+    var _ = write(key, bytes);
   }
 
   @Override
@@ -198,7 +234,7 @@ final class WatchedStore implements ObjectStore {
     call(
         () -> {
           try {
-            store.put(key, bytes);
+            write(key, bytes);
           } catch (IOException | RuntimeException e) {
             if (!Thread.currentThread().isInterrupted()) {
               refusedBytes.accumulateAndGet(Math.min(bytes.length, FileSet.PIECE_BYTES), Math::max);

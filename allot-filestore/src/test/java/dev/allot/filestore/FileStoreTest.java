@@ -225,68 +225,6 @@ class FileStoreTest extends StoreCase {
   }
 
   @Test
-  void aWorkersOutputStaysForAsLongAsItsResult() throws IOException {
-    TaskSpec spec = TaskSpec.of(TaskRequest.command("a", "k", List.of("true")));
-    try (var threads = Executors.newCachedThreadPool()) {
-      Supplier<StoredOutput> peer =
-          () -> new StoredOutput(store, new Quotas(store), pool, threads, true, log);
-      peer.get()
-          .keep(
-              Runner.Launch.of("1", 0, 1, spec, 1, Map.of(), 1, null, 64),
-              Output.Stream.STDOUT,
-              offset -> new Runner.Output(offset, "text".getBytes(UTF_8), offset > 0));
-      Task task = task("1", "succeeded", "'attempts': 1");
-      OutputQuery query = OutputQuery.of(null, Output.Stream.STDOUT, 5);
-      tasks.add(task);
-      age();
-      sweep();
-      assertThat(peer.get().read(task, query).bytes()).asString(UTF_8).isEqualTo("ext");
-      for (String ofOtherRun :
-          List.of(
-              "'peer': 'other', 'output': 'texttext'", "'peer': 'worker', 'output': 'textnext'")) {
-        Task restored =
-            task("1", "succeeded", "'attempts': 1, 'result': {'exit_code': 0, " + ofOtherRun + "}");
-        assertThat(peer.get().read(restored, query)).isNull();
-      }
-      tasks.clear();
-      sweep();
-      assertThat(peer.get().read(task, query)).isNull();
-    }
-  }
-
-  @Test
-  void aStablePeersOutputIsBoundedAndTakesNoRoomFromFiles() throws IOException {
-    try (var threads = Executors.newCachedThreadPool()) {
-      var output = new StoredOutput(store, new Quotas(store), pool, threads, false, log);
-      for (Output.Stream stream : Output.Stream.values()) {
-        output.keep(
-            launchOf(task -> task), stream, _ -> new Runner.Output(0, new byte[9_000], true));
-      }
-    }
-    Quotas.publish(store, LANE, census());
-
-    assertThat(store.list(new ObjectKeys(1).outputs())).hasSize(1);
-    assertThat(depot(LANE).usage().usedBytes()).isZero();
-    assertThat(new Quotas(store).takeOutputRoom(LANE, 9_000)).isFalse();
-  }
-
-  @Test
-  void outputIsNotOwedForEverToALaneThatHasDied() {
-    try (var threads = Executors.newCachedThreadPool()) {
-      var output = new StoredOutput(store, new Quotas(store), pool, threads, true, log);
-      laneHasDied = true;
-      output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
-      assertThat(output.owesAny()).isTrue();
-
-      for (int retries = 0; retries < 200; retries++) {
-        output.retry();
-      }
-
-      assertThat(output.owesAny()).isFalse();
-    }
-  }
-
-  @Test
   void sendingAgainMendsAlsoThroughAPeerThatHasJustSeenThePiece() throws IOException {
     String set = send("sound");
     LaneDepot peer = depot(LANE);

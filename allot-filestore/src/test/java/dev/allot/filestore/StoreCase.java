@@ -49,6 +49,7 @@ abstract class StoreCase {
   WatchedStore store;
   private Sweeper sweeper;
   FileLane latestLane = LANE;
+  FileLane laneNow = LANE;
   boolean laneHasDied;
   int level = 6;
   volatile boolean hasTakenStore = true;
@@ -73,7 +74,7 @@ abstract class StoreCase {
           if (laneHasDied) {
             throw new FileSupply.Away("no such lane");
           }
-          return LANE;
+          return laneNow;
         }
 
         @Override

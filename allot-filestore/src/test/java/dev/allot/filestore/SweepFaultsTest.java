@@ -24,7 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepFaultsTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
-  private static final Runner.Output PRINTED = new Runner.Output(0, new byte[9_000], true);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -153,7 +152,7 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
-  void neitherALookNorAStablePeersOutputShutsAFullStore() {
+  void aLookDoesNotShutAFullStore() {
     inject(
         (method, _, real) -> {
           if (method.equals("put")) {
@@ -164,125 +163,6 @@ class SweepFaultsTest extends StoreCase {
     store.probeSoon();
     store.review();
     assertThat(store.trouble()).isNull();
-
-    try (var threads = Executors.newCachedThreadPool()) {
-      new StoredOutput(store, new Quotas(store), pool, threads, false, log)
-          .keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
-    }
-    assertThat(store.trouble()).isNull();
-  }
-
-  @Test
-  void aCopyOfOutputThatMeetsAPassingFaultIsStillOwed() {
-    inject(
-        (method, _, real) -> {
-          if (method.equals("put")) {
-            throw new IOException("503 Slow Down");
-          }
-          return real.call();
-        });
-    StoredOutput output;
-    try (var threads = Executors.newCachedThreadPool()) {
-      output = new StoredOutput(store, new Quotas(store), pool, threads, false, log);
-      output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> null);
-    }
-
-    assertThat(output.owesAny()).isTrue();
-  }
-
-  @Test
-  void itIsTriedSeldomAndTakesItsRoomOnce() throws Exception {
-    var writes = new AtomicInteger();
-    inject(
-        (method, _, real) -> {
-          if (method.equals("put") && writes.incrementAndGet() <= 2) {
-            throw new IOException("503 Slow Down");
-          }
-          return real.call();
-        });
-    StoredOutput output = printedOnAStablePeer();
-    output.retry();
-    output.retry();
-    assertThat(writes).hasValue(2);
-
-    Thread.sleep(1_100);
-    output.retry();
-    assertThat(store.list(KEYS.outputs())).hasSize(1);
-  }
-
-  @Test
-  void anExitEndsThePause() throws IOException {
-    var writes = new AtomicInteger();
-    inject(
-        (method, _, real) -> {
-          if (method.equals("put") && writes.incrementAndGet() <= 2) {
-            throw new IOException("No space left on device");
-          }
-          return real.call();
-        });
-    StoredOutput output = printedOnAStablePeer();
-    output.retry();
-
-    assertThat(output.owesAny()).isTrue();
-    output.retry();
-    assertThat(store.list(KEYS.outputs())).hasSize(1);
-  }
-
-  @Test
-  void aCopyOfOutputWaitsUntilThePoolHasTakenItsStore() throws IOException {
-    hasTakenStore = false;
-    StoredOutput output = printedOnAStablePeer();
-    output.retry();
-    assertThat(store.list(KEYS.outputs())).isEmpty();
-
-    hasTakenStore = true;
-    output.retry();
-    assertThat(store.list(KEYS.outputs())).hasSize(1);
-  }
-
-  /** The lane has room for one such copy. */
-  private StoredOutput printedOnAStablePeer() {
-    var output =
-        new StoredOutput(store, new Quotas(store), pool, newDirectExecutorService(), false, log);
-    output.keep(launchOf(task -> task), Output.Stream.STDOUT, _ -> PRINTED);
-    return output;
-  }
-
-  @Test
-  void aStablePeersExitWaitsForTheCopiesThatItOwes() throws Exception {
-    hasTakenStore = false;
-    var config = new PeerFiles.Config(new FolderStore(root), 0L);
-    try (var peer = new PeerFiles(config, local.resolve("cache"), false, pool, log)) {
-      peer.keepOutput(launchOf(task -> task), Output.Stream.STDOUT, true, _ -> PRINTED);
-      assertThat(peer.owesOutput()).isTrue();
-
-      hasTakenStore = true;
-      while (peer.owesOutput()) {
-        Thread.sleep(20);
-      }
-      assertThat(store.list(KEYS.outputs())).hasSize(1);
-    }
-  }
-
-  @Test
-  void itWaitsHalfAMinuteFromTheLastThatWasMadeOrFoundNoRoom() {
-    inject(
-        (method, _, real) -> {
-          if (method.equals("put")) {
-            throw new IOException("503 Slow Down");
-          }
-          return real.call();
-        });
-    hasTakenStore = false;
-    StoredOutput output = printedOnAStablePeer();
-    var tooLong = new Runner.Output(0, new byte[20_000], true);
-    output.keep(launchOf(task -> task), Output.Stream.STDERR, _ -> tooLong);
-    long laterNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-    assertThat(output.owesAnyAt(laterNanos)).isFalse();
-
-    hasTakenStore = true;
-    output.retry();
-    assertThat(output.owesAnyAt(laterNanos)).isTrue();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.allot.env;
 
+import dev.allot.api.Output.Stream;
+import dev.allot.api.LongOutput;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskSignal;
@@ -334,6 +336,11 @@ public interface Runner {
 
     /** After its exit, the digest of the set of files that it stored, if any. */
     default @Nullable String collected() {
+      return null;
+    }
+
+    /** After its exit, where that stream is, if its tail is not all of it. */
+    default @Nullable LongOutput longOutput(Stream stream) {
       return null;
     }
 

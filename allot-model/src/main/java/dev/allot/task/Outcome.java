@@ -1,5 +1,7 @@
 package dev.allot.task;
 
+import dev.allot.api.Since;
+import dev.allot.api.LongOutput;
 import dev.allot.api.Task;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,7 +31,9 @@ public record Outcome(
     long peakMemoryMb,
     @Nullable Slowing slowing,
     @Nullable Obstacle obstacle,
-    @Nullable String files) {
+    @Nullable String files,
+    @Since(7) @Nullable LongOutput longOutput,
+    @Since(7) @Nullable LongOutput longErrors) {
 
   private static final int CANNOT_RUN = 126;
 
@@ -119,7 +123,20 @@ public record Outcome(
     return cause() == Cause.CANCELLED ? this : with(kind, Cause.CANCELLED.reason + "; " + own);
   }
 
+  /** Says where the streams are that its tails do not hold whole. */
+  public Outcome withLong(@Nullable LongOutput out, @Nullable LongOutput err) {
+    return out == null && err == null ? this : with(kind, reason, out, err);
+  }
+
   private Outcome with(Kind otherKind, @Nullable String otherReason) {
+    return with(otherKind, otherReason, longOutput, longErrors);
+  }
+
+  private Outcome with(
+      Kind otherKind,
+      @Nullable String otherReason,
+      @Nullable LongOutput out,
+      @Nullable LongOutput err) {
     return new Outcome(
         task,
         claim,
@@ -136,7 +153,9 @@ public record Outcome(
         peakMemoryMb,
         slowing,
         obstacle,
-        files);
+        files,
+        out,
+        err);
   }
 
   public static Outcome peerFault(TaskRef task, long claim, String reason) {
@@ -156,6 +175,8 @@ public record Outcome(
         0,
         null,
         null,
+        null,
+        null,
         null);
   }
 
@@ -163,6 +184,6 @@ public record Outcome(
       TaskRef task, long claim, @Nullable Cause cause, @Nullable Obstacle obstacle) {
     String reason = cause == null ? null : cause.reason;
     return new Outcome(
-        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle, null);
+        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle, null, null, null);
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Times;
 import dev.allot.env.Context;
@@ -231,6 +232,14 @@ final class TaskRun {
 
   boolean awaitsFileStore() {
     return process != null && process.awaitsFileStore();
+  }
+
+  /** Only a pool at level 7 may hear where the output is. */
+  Outcome withLongOutput(Outcome outcome) {
+    return process == null
+        ? outcome
+        : outcome.withLong(
+            process.longOutput(Output.Stream.STDOUT), process.longOutput(Output.Stream.STDERR));
   }
 
   boolean ending() {
@@ -510,7 +519,9 @@ final class TaskRun {
             exit.peakMemoryMb(),
             slowing(last, frozenMicros, chargedMicros),
             null,
-            process == null ? null : process.collected()));
+            process == null ? null : process.collected(),
+ null,
+ null));
   }
 
   private String reasonOf(Stop told, Runner.Exit exit) {

@@ -451,7 +451,8 @@ public final class Worker {
     links.giveBack(links.to(execution.shard), assignment.task(), assignment.claim(), null);
   }
 
-  private void ended(Execution execution, Outcome outcome) {
+  private void ended(Execution execution, Outcome bare) {
+    Outcome outcome = router.view().level() >= 7 ? execution.run().withLongOutput(bare) : bare;
     if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
       room.succeeded(execution, outcome.peakMemoryMb());
     }

@@ -2,6 +2,8 @@ package dev.allot.cli.output;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.LongOutput;
+import dev.allot.api.ByteSizes;
 import dev.allot.api.Attempt;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
@@ -57,6 +59,10 @@ public final class TaskText {
     table.addUnlessNull("stdout file", task.stdoutFile());
     table.addUnlessNull("stderr file", task.stderrFile());
     table.addUnlessNull("output", absentOutput(task));
+    if (result != null) {
+      table.addUnlessNull("all stdout", placeOf(result.longOutput()));
+      table.addUnlessNull("all stderr", placeOf(result.longStderr()));
+    }
     table.print(out);
     if (result != null && !result.output().isEmpty()) {
       out.println();
@@ -67,6 +73,17 @@ public final class TaskText {
       out.println("Standard error:");
       out.println(Text.printableLines(result.stderr()));
     }
+  }
+
+  private static @Nullable String placeOf(@Nullable LongOutput stream) {
+    return stream == null
+        ? null
+        : ByteSizes.format(stream.bytes())
+            + switch (stream.place()) {
+              case STORE -> ", in the file store";
+              case PEER -> ", only on its peer when it ended";
+              case NOWHERE -> ", of which its peer's disk refused some";
+            };
   }
 
   private static @Nullable String seconds(@Nullable Long ms) {

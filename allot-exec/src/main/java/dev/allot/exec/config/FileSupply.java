@@ -31,20 +31,27 @@ public interface FileSupply {
    */
   Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait);
 
-  /**
-   * Copies an ended stream to the store, if it is too long for a result or this peer may vanish. It
-   * blocks for a few seconds at most, and then goes on in the background.
-   *
-   * @param from reads the stream from an offset, or gives null once it is gone
-   */
-  void keepOutput(
-      Runner.Launch launch,
-      Output.Stream stream,
-      boolean isLong,
-      LongFunction<Runner.@Nullable Output> from);
+  /** Says where the streams are that it is to copy, those that it owes from earlier starts too. */
+  default void takeOutputFrom(EndedStream.Source source) {}
 
-  /** Whether some output is yet to be copied, and would be lost with this peer. */
-  boolean owesOutput();
+  /** Whether even short output must be copied if no result may hold it. */
+  default boolean mayVanish() {
+    return false;
+  }
+
+  /**
+   * Copies these to the store. It blocks while the store serves, for a few seconds at most.
+   *
+   * @return those that the store now has under their digests; the others are owed
+   */
+  default List<EndedStream> keepOutput(List<EndedStream> streams) {
+    return List.of();
+  }
+
+  /** Whether this peer's exit should wait for copies of output. An exit asks again and again. */
+  default boolean owesOutput() {
+    return false;
+  }
 
   /** Closing it ends the work, removes what is still in its folder, and gives up its disk space. */
   interface Fetch extends AutoCloseable {

@@ -104,6 +104,11 @@ public final class OutputLog {
     return tail.text();
   }
 
+  /** Whether a result would lack some of its bytes. */
+  synchronized boolean isLong() {
+    return !Tail.isWhole(tail.text());
+  }
+
   /** From now on the command is not held back. */
   synchronized void release() {
     released = true;
@@ -159,7 +164,7 @@ public final class OutputLog {
    * @param inResult the run's result is likely to hold the tail
    */
   synchronized long end(boolean inResult) {
-    if (!inResult || !Tail.isWhole(tail.text())) {
+    if (!inResult || isLong()) {
       moveToDisk();
     }
     ended = true;

@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.List;
+import java.util.EnumMap;
+import java.util.ArrayList;
+import dev.allot.exec.config.EndedStream;
+import dev.allot.api.LongOutput;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Output;
@@ -85,7 +90,7 @@ public final class OutputStore implements AutoCloseable {
     Runner.Launch launch = output.launch();
     for (Output.Stream stream : Output.Stream.values()) {
       OutputLog ending = output.of(stream);
-      if (!Tail.isWhole(ending.tail())) {
+      if (ending.isLong()) {
         awaited.ends(fileName(launch, stream), ending.totalBytes(), ending.readerAt());
       }
     }
@@ -144,24 +149,63 @@ public final class OutputStore implements AutoCloseable {
         });
   }
 
-  /** Hands over each stream of an ended run that no result may hold. */
-  public void offer(RunOutput output, Runner.Exit exit, FileSupply files) {
-    Runner.Launch launch = output.launch();
+  /** The files of ended streams. */
+  public EndedStream.Source files() {
+    return archive::read;
+  }
+
+  /**
+   * Hands over each stream of an ended run that no result may hold, which may take a few seconds.
+   * Returns where the long ones then are.
+   */
+  public Map<Output.Stream, LongOutput> offer(
+      RunOutput output, Runner.Exit exit, @Nullable FileSupply files) {
     boolean mayRunAgain =
         exit.killed()
             || (exit.peerFault() != null
                 ? exit.mayHaveRun()
-                : (exit.code() != 0 && launch.policy().retriesOrDefault() > 0));
+                : (exit.code() != 0 && output.launch().policy().retriesOrDefault() > 0));
+    boolean evenShort = mayRunAgain && files != null && files.mayVanish();
+    if (evenShort) {
+      archive(output, false);
+    }
+    List<EndedStream> ended = new ArrayList<>(0);
     for (Output.Stream stream : Output.Stream.values()) {
-      Tail tail = Tail.parse(output.of(stream).tail());
-      if (tail == null || tail.offset() > 0) {
-        String lane = launch.lane();
-        String name = fileName(launch, stream);
-        files.keepOutput(launch, stream, true, offset -> archive.read(lane, name, offset));
-      } else if (mayRunAgain) {
-        files.keepOutput(launch, stream, false, _ -> new Runner.Output(0, tail.bytes(), true));
+      if (evenShort || output.of(stream).isLong()) {
+        ended.add(describe(output, stream, mayRunAgain));
       }
     }
+    if (ended.isEmpty()) {
+      return Map.of();
+    }
+    List<EndedStream> stored = files == null ? List.of() : files.keepOutput(ended);
+    Map<Output.Stream, LongOutput> places = new EnumMap<>(Output.Stream.class);
+    for (EndedStream each : ended) {
+      LongOutput.Place place =
+          each.digest() == null
+              ? LongOutput.Place.NOWHERE
+              : stored.contains(each) ? LongOutput.Place.STORE : LongOutput.Place.PEER;
+      if (output.of(each.stream()).isLong()) {
+        places.put(each.stream(), new LongOutput(each.bytes(), each.digest(), place));
+      }
+    }
+    return places;
+  }
+
+  private EndedStream describe(RunOutput output, Output.Stream stream, boolean mayRunAgain) {
+    Runner.Launch launch = output.launch();
+    String name = fileName(launch, stream);
+    return new EndedStream(
+        launch.laneId(),
+        launch.lane(),
+        launch.taskId(),
+        launch.acceptedAtMs(),
+        launch.attempt(),
+        stream,
+        name,
+        output.of(stream).totalBytes(),
+        output.of(stream).isLong() ? files().digestOf(launch.lane(), name) : null,
+        mayRunAgain);
   }
 
   /** Whether a client may be about to read output that has ended, and that no result holds. */

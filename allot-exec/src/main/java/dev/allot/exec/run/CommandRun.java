@@ -3,6 +3,8 @@ package dev.allot.exec.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Output;
+import dev.allot.api.LongOutput;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
@@ -55,6 +57,7 @@ public final class CommandRun implements Runner.Run {
   private volatile boolean evicted;
   private volatile boolean storing;
   private volatile @Nullable String uncollected;
+  private volatile Map<Output.Stream, LongOutput> longOutput = Map.of();
   private boolean stoppedWhileStoring;
   private volatile boolean crowdedOut;
   private long leftoverBytes;
@@ -176,6 +179,15 @@ public final class CommandRun implements Runner.Run {
   public @Nullable String collected() {
     Staging staged = staging;
     return staged != null ? staged.collected() : null;
+  }
+
+  public void keptOutput(Map<Output.Stream, LongOutput> places) {
+    longOutput = places;
+  }
+
+  @Override
+  public @Nullable LongOutput longOutput(Output.Stream stream) {
+    return longOutput.get(stream);
   }
 
   @Override

@@ -388,18 +388,6 @@ class ImageTest extends RunnerCase {
     }
 
     @Override
-    public void keepOutput(
-        Runner.Launch launch,
-        Output.Stream stream,
-        boolean isLong,
-        LongFunction<Runner.Output> from) {}
-
-    @Override
-    public boolean owesOutput() {
-      return false;
-    }
-
-    @Override
     public void close() {
       assertThat(link.toFile().delete()).isTrue();
     }

@@ -6,6 +6,8 @@ import static dev.allot.exec.TestRunner.sleepers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.allot.exec.config.EndedStream;
 import com.google.common.reflect.Reflection;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
@@ -44,12 +46,23 @@ class TaskEndTest {
     @Test
     void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResult() {
       List<String> kept = new CopyOnWriteArrayList<>();
+      var source = new AtomicReference<EndedStream.Source>();
       peer.runner.useFileStore(
           Reflection.newProxy(
               FileSupply.class,
-              (_, _, arguments) -> {
-                var piece = (Runner.Output) ((LongFunction<?>) arguments[3]).apply(0);
-                return kept.add(new String(piece.bytes(), UTF_8));
+              (_, method, arguments) -> {
+                if (arguments == null) {
+                  return method.getName().equals("mayVanish");
+                }
+                if (arguments[0] instanceof EndedStream.Source files) {
+                  source.set(files);
+                  return null;
+                }
+                for (Object each : (List<?>) arguments[0]) {
+                  var ended = (EndedStream) each;
+                  kept.add(new String(source.get().read("a", ended.file(), 0).bytes(), UTF_8));
+                }
+                return List.of();
               }));
       for (String script : List.of("printf failed; false", "printf succeeded")) {
         peer.run(TestRunner.shell("a", script).toBuilder().retries(1).build());

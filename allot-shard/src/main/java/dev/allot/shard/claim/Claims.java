@@ -474,7 +474,9 @@ public final class Claims {
         slowing == null ? null : slowing.meanSpeed(),
         null,
         evictionsOf(claim),
-        outcome.files());
+        outcome.files(),
+        outcome.longOutput(),
+        outcome.longErrors());
   }
 
   private List<String> pathsOf(List<Integer> lanes) {
@@ -569,6 +571,8 @@ public final class Claims {
         null,
         /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE,
         evictionsOf(claim),
+        null,
+        null,
         null);
   }
 

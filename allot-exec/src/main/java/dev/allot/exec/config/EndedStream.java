@@ -1,0 +1,58 @@
+package dev.allot.exec.config;
+
+import java.util.stream.Stream;
+import java.util.Objects;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.Hasher;
+import dev.allot.api.Output;
+import dev.allot.env.Runner;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of an ended attempt, which this peer keeps in a file.
+ *
+ * @param bytes how many were printed
+ * @param digest that of the bytes which are kept; null if the stream is short, or its file is not
+ *     whole
+ * @param mayRunAgain whether its attempt may give no result
+ */
+public record EndedStream(
+    long laneId,
+    String lane,
+    String taskId,
+    long acceptedAtMs,
+    int attempt,
+    Output.Stream stream,
+    String file,
+    long bytes,
+    @Nullable String digest,
+    boolean mayRunAgain) {
+
+  /** Reads the files of ended streams. */
+  public interface Source {
+    /** Null if the file is gone, or has nothing from that offset on. */
+    Runner.@Nullable Output read(String lane, String file, long offset);
+
+    /** Each is read as it is needed. The last says {@code ended} only if the file is whole. */
+    default Stream<Runner.Output> piecesOf(String lane, String file) {
+      return Stream.iterate(
+          read(lane, file, 0),
+          Objects::nonNull,
+          piece -> piece.ended() ? null : read(lane, file, piece.offset() + piece.bytes().length));
+    }
+
+    /** Null unless the file is whole. */
+    default @Nullable String digestOf(String lane, String file) {
+      Hasher hasher = Hashing.sha256().newHasher();
+      boolean ended = false;
+      for (var pieces = piecesOf(lane, file).iterator(); pieces.hasNext(); ) {
+        Runner.Output piece = pieces.next();
+        hasher.putBytes(piece.bytes());
+        ended = piece.ended();
+      }
+      return ended ? hasher.hash().toString() : null;
+    }
+  }
+}
