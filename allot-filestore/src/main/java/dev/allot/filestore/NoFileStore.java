@@ -2,7 +2,6 @@ package dev.allot.filestore;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.linux.UnixAccount;
@@ -14,8 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Lets a peer that has no store run the tasks that only may collect, as long as they do not. */
 public final class NoFileStore implements FileSupply {

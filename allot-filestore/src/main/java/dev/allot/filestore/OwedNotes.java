@@ -3,7 +3,6 @@ package dev.allot.filestore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import dev.allot.api.ApiException;
 import dev.allot.api.Json;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.host.Folders;

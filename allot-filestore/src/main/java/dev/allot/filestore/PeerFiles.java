@@ -3,7 +3,6 @@ package dev.allot.filestore;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.exec.config.EndedStream;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -11,8 +10,8 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
 import dev.allot.api.JobInput;
-import dev.allot.api.Output;
 import dev.allot.env.Runner;
+import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.linux.UnixAccount;
@@ -37,7 +36,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A peer's access to the file store, for its tasks and for its clients. */

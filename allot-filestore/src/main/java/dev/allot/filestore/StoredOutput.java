@@ -1,21 +1,16 @@
 package dev.allot.filestore;
 
-import static java.util.Objects.requireNonNull;
 import static dev.allot.api.OutputQuery.PIECE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.function.Function;
-import java.util.Objects;
-import dev.allot.exec.output.OutputFile;
-import dev.allot.exec.config.EndedStream;
-import dev.allot.api.LongOutput;
-import com.google.common.primitives.Bytes;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
-import dev.allot.api.ApiError;
+import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiException;
+import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Result;
@@ -23,26 +18,18 @@ import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Runner;
+import dev.allot.exec.config.EndedStream;
+import dev.allot.exec.output.OutputFile;
 import dev.allot.files.FileSets;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongFunction;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +128,8 @@ public final class StoredOutput implements OutputCopies.Writer {
 
   /** Returns false if this peer no longer has the stream. */
   private boolean write(EndedStream stream, FileLane lane) throws IOException {
-    List<Runner.Output> pieces = requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList();
+    List<Runner.Output> pieces =
+        requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList();
     String digest = stream.digest();
     if (pieces.isEmpty() || (digest != null && !digest.equals(FileSets.digest(joined(pieces))))) {
       return false;
@@ -155,7 +143,9 @@ public final class StoredOutput implements OutputCopies.Writer {
       }
       copy =
           new Copy(
-              List.of(), pool.self(), new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE));
+              List.of(),
+              pool.self(),
+              new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE));
     }
     byte[] record = Codec.PLAIN.encode(copy);
     put(
@@ -237,7 +227,9 @@ public final class StoredOutput implements OutputCopies.Writer {
       Copy copy = copyAt(key, StoredOutput::ofAttempt);
       if (copy != null && copy.isOf(task, attempt, stream)) {
         pieces = copy.whole() == null ? copy.pieces() : piecesOf(lane, task, copy.whole());
-        if (named == null || named.digest() == null || named.digest().equals(FileSets.digest(joined(pieces)))) {
+        if (named == null
+            || named.digest() == null
+            || named.digest().equals(FileSets.digest(joined(pieces)))) {
           return pieces;
         }
       }

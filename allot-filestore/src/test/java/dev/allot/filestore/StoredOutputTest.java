@@ -83,7 +83,8 @@ class StoredOutputTest extends StoreCase {
   private List<EndedStream> print(String task, String text, boolean mayRunAgain) {
     printed.put(task, text.getBytes(UTF_8));
     return List.of(
-        new EndedStream(1, "a", task, 0, 1, STDOUT, task, text.length(), digest(text), mayRunAgain));
+        new EndedStream(
+            1, "a", task, 0, 1, STDOUT, task, text.length(), digest(text), mayRunAgain));
   }
 
   private static Task resultOf(String id, long bytes, String digest) {
@@ -127,7 +128,8 @@ class StoredOutputTest extends StoreCase {
     sweep();
 
     assertThat(stored(task)).isEqualTo(LONG);
-    assertThat(StoredOutput.keysOf(1, task, STDOUT)).anyMatch(key -> Files.exists(root.resolve(key)));
+    assertThat(StoredOutput.keysOf(1, task, STDOUT))
+        .anyMatch(key -> Files.exists(root.resolve(key)));
     tasks.clear();
     sweep();
     assertThat(stored(task)).isNull();
@@ -162,7 +164,9 @@ class StoredOutputTest extends StoreCase {
   void aCopyFromLevel6IsServedOnlyForItsOwnRun() throws IOException {
     level = 6;
     peer(WORKER).keep(print("1", "texttext"));
-    assertThat(store.list(KEYS.outputs())).singleElement().matches(o -> o.key().endsWith("_1.stdout"));
+    assertThat(store.list(KEYS.outputs()))
+        .singleElement()
+        .matches(o -> o.key().endsWith("_1.stdout"));
     Task task = task("1", "succeeded", "'attempts': 1");
 
     assertThat(output(WORKER).read(task, OutputQuery.of(null, STDOUT, 5)).bytes())

@@ -1,7 +1,7 @@
 package dev.allot.env;
 
-import dev.allot.api.Output.Stream;
 import dev.allot.api.LongOutput;
+import dev.allot.api.Output.Stream;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskSignal;

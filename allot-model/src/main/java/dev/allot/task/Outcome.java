@@ -1,7 +1,7 @@
 package dev.allot.task;
 
-import dev.allot.api.Since;
 import dev.allot.api.LongOutput;
+import dev.allot.api.Since;
 import dev.allot.api.Task;
 import java.util.List;
 import java.util.stream.Stream;
@@ -184,6 +184,23 @@ public record Outcome(
       TaskRef task, long claim, @Nullable Cause cause, @Nullable Obstacle obstacle) {
     String reason = cause == null ? null : cause.reason;
     return new Outcome(
-        task, claim, Kind.GIVEN_BACK, 0, "", reason, 0, 0, 0, "", 0, 0, 0, null, obstacle, null, null, null);
+        task,
+        claim,
+        Kind.GIVEN_BACK,
+        0,
+        "",
+        reason,
+        0,
+        0,
+        0,
+        "",
+        0,
+        0,
+        0,
+        null,
+        obstacle,
+        null,
+        null,
+        null);
   }
 }

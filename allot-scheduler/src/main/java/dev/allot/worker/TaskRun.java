@@ -520,8 +520,8 @@ final class TaskRun {
             slowing(last, frozenMicros, chargedMicros),
             null,
             process == null ? null : process.collected(),
- null,
- null));
+            null,
+            null));
   }
 
   private String reasonOf(Stop told, Runner.Exit exit) {

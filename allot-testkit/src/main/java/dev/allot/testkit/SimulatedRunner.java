@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.LongOutput;
+import dev.allot.api.Output.Stream;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.env.Address;
@@ -32,6 +34,10 @@ final class SimulatedRunner implements Runner {
   private static final long STORE_RETRY_MICROS = 250_000;
   private static final int TERMINATED_EXIT_CODE = 143;
   private static final int KILLED_EXIT_CODE = 137;
+
+  /** What a command that fails says of its standard error. */
+  private static final LongOutput COMPLAINT =
+      new LongOutput(5_000, "0".repeat(64), LongOutput.Place.PEER);
 
   private final Loop loop;
   private final Commands commands;
@@ -271,6 +277,11 @@ final class SimulatedRunner implements Runner {
     @Override
     public boolean evicted() {
       return evicted;
+    }
+
+    @Override
+    public @Nullable LongOutput longOutput(Stream stream) {
+      return code == 1 && stream == Stream.STDERR ? COMPLAINT : null;
     }
 
     @Override

@@ -2,9 +2,9 @@ package dev.allot.cli.output;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.LongOutput;
-import dev.allot.api.ByteSizes;
 import dev.allot.api.Attempt;
+import dev.allot.api.ByteSizes;
+import dev.allot.api.LongOutput;
 import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.api.Times;

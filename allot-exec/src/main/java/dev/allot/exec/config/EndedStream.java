@@ -1,13 +1,11 @@
 package dev.allot.exec.config;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import com.google.common.hash.Hashing;
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import dev.allot.api.Output;
 import dev.allot.env.Runner;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

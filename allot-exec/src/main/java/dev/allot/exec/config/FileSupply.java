@@ -1,6 +1,5 @@
 package dev.allot.exec.config;
 
-import dev.allot.api.Output;
 import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.spec.FileSpec;
@@ -8,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Where tasks' files come from and go to. */

@@ -3,9 +3,9 @@ package dev.allot.exec.run;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.api.Output;
-import dev.allot.api.LongOutput;
 import dev.allot.api.ApiException;
+import dev.allot.api.LongOutput;
+import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
