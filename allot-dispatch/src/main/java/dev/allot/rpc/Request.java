@@ -1,5 +1,7 @@
 package dev.allot.rpc;
 
+import dev.allot.shard.model.KeptResults;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.JobChange;
 import dev.allot.api.Since;
@@ -126,6 +128,10 @@ public sealed interface Request {
 
   /** Page 0 begins a new snapshot. Answered with {@link Response.SnapshotRead}. */
   record ReadSnapshot(long snapshot, int page) implements Request {}
+
+  /** Answered with {@link Response.KeptListed}. */
+  @Since(7)
+  record ListKept(KeptResults.Query query) implements Request {}
 
   /** Answered with {@link Response.Restored}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -1,5 +1,7 @@
 package dev.allot.rpc;
 
+import dev.allot.shard.model.KeptResults;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.allot.api.ApiError;
@@ -124,6 +126,9 @@ public sealed interface Response {
 
   /** Null if the snapshot is gone. */
   record SnapshotRead(ShardSnapshots.@Nullable Read read) implements Response {}
+
+  @Since(7)
+  record KeptListed(KeptResults.Page page) implements Response {}
 
   /** How many pages the shard has, or what it needs minted, unless it refuses. */
   record Restored(int pages, long toMintMs, @Nullable ApiError refusal) implements Response {

@@ -278,6 +278,8 @@ public final class RpcServer {
                   read.snapshot(),
                   read.page(),
                   page -> reply.accept(new Response.SnapshotRead(page)));
+      case Request.ListKept list ->
+          onceCommitted.accept(new Response.KeptListed(shard.keptRows().page(list.query())));
       case Request.LoadPage _, Request.SealRestore _ ->
           reply.accept(new Response.Restored(0, 0, Response.Restored.NOT_EMPTY));
       case Request.ReadTallies read ->

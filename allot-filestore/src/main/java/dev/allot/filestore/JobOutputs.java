@@ -33,9 +33,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a job's successful tasks have collected. Their results say so, but may expire while a
- * later task waits, so each is copied to a {@link Pin}. The job's record says whether a list is
- * whole.
+ * Finds what a job's successful tasks have collected. The shards say so for as long as the job has a
+ * record, which also says whether a list is whole. A {@link Pin} says it for results that expired
+ * before level 7, and for a task that outlasts the record, as the rerun of a follower may.
  */
 final class JobOutputs {
   /** One request may bring a job and its follower, and store them in either order. */
@@ -103,7 +103,7 @@ final class JobOutputs {
         return byKey;
       }
     }
-    Pin live = live(chain);
+    Pin live = live(lane, chain);
     if (live.tasks().size() >= live.succeeded()) {
       if (live.tasks().size() > live.succeeded() && input.item() == null) {
         throw notYet(input);
@@ -150,11 +150,7 @@ final class JobOutputs {
   private void requireEnded(JobChain chain, JobInput input, Runner.Launch taker)
       throws FileSupply.NotYet {
     if (!chain.ended()) {
-      // Before level 6, its shard might send it back at once, until it had no attempts left.
-      if (pool.isAt(6)) {
-        throw new FileSupply.NotYet(Outcome.Cause.TOO_EARLY.reason + input.job());
-      }
-      throw notYet(input);
+      throw new FileSupply.NotYet(Outcome.Cause.TOO_EARLY.reason + input.job());
     }
     boolean needsSuccess =
         chain.jobs().stream()
@@ -209,17 +205,21 @@ final class JobOutputs {
     return JobChain.of(input.jobId(), input.job(), lookup);
   }
 
-  /** What the results that have not expired say. */
-  Pin live(JobChain chain) throws IOException {
+  /** What the shards say: results, and from level 7 the rows that expired ones have left. */
+  Pin live(FileLane lane, JobChain chain) throws IOException {
     List<Job> counts = chain.jobs().stream().map(job -> job.expectedToFinishAt(null)).toList();
     return Loading.get(
         listed,
         List.of(counts, pool.revision()),
         () -> {
-          long era = pool.isAt(6) ? pool.era() : 0;
+          long era = pool.era();
           List<Collected> tasks = new ArrayList<>();
           for (Job job : chain.jobs()) {
-            tasks.addAll(list(job, null));
+            Set<Collected> own = new LinkedHashSet<>(list(job, null));
+            if (own.size() < job.succeeded()) {
+              pool.forEachExpired(lane, job, own::add);
+            }
+            tasks.addAll(own);
           }
           Pin live = Pin.of(chain, tasks).seenIn(era);
           return era == 0 || live.listsAll() ? live : live.undoing(unsuccessful(chain));
@@ -248,24 +248,21 @@ final class JobOutputs {
     }
     Pin counts = Pin.of(chain, List.of());
     boolean urgent = pool.dateMs() - counts.acceptedAtMs() >= lane.retentionMs() / 2;
-    if (urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED)) {
-      JobInput asKnown = pool.isAt(6) ? input.withJobId(counts.id()) : input;
-      if (!pin(lane.identity(), asKnown, chain, _ -> {})) {
-        throw ApiException.invalid(String.valueOf(new Expired(lane, job).getMessage()));
-      }
-    } else if (storeServes && !pool.isAt(6)) {
-      // The task will know no id, so this tells its job from an earlier one of that name.
-      new Pin(counts.id(), counts.acceptedAtMs(), 0, false, List.of())
-          .write(store, new ObjectKeys(lane.identity()).pins(job), false);
+    boolean due = urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED);
+    if (!due || (!storeServes && pool.isAt(7) && live(lane, chain).listsAll())) {
+      return true;
+    }
+    if (!pin(lane, input.withJobId(counts.id()), chain, _ -> {})) {
+      throw ApiException.invalid(String.valueOf(new Expired(lane, job).getMessage()));
     }
     return true;
   }
 
   /** Stores what earlier pins lack of this. Returns false if it is too late for some results. */
-  boolean pin(long lane, JobInput input, JobChain chain, Consumer<String> damaged)
+  boolean pin(FileLane lane, JobInput input, JobChain chain, Consumer<String> damaged)
       throws IOException {
-    Pin live = live(chain);
-    List<Pin> all = withPins(lane, input, live, damaged);
+    Pin live = live(lane, chain);
+    List<Pin> all = withPins(lane.identity(), input, live, damaged);
     List<Pin> stored = all.subList(0, all.size() - 1);
     Pin before =
         stored.isEmpty() || Pin.eraOfNewStart(all) > Pin.eraOfNewStart(stored)
@@ -290,7 +287,7 @@ final class JobOutputs {
         || !news.isEmpty()
         || live.succeeded() > before.succeeded()
         || (live.ended() && !before.ended())) {
-      live.with(news).undoing(undone).write(store, folderOf(lane, input), pool.isAt(6));
+      live.with(news).undoing(undone).write(store, folderOf(lane.identity(), input));
     }
     if (input.jobId() == null
         && chain.ended()
@@ -298,7 +295,7 @@ final class JobOutputs {
         && chain.first().state() != Job.State.UNKNOWN) {
       // A task that knows no id does not keep the job's record, which would say this.
       new Pin(live.id(), live.acceptedAtMs(), live.succeeded(), true, List.of(), live.era(), null)
-          .write(store, folderOf(lane, input) + ObjectKeys.ENDED, pool.isAt(6));
+          .write(store, folderOf(lane.identity(), input) + ObjectKeys.ENDED);
     }
     return Pin.sum(all).tasks().size() >= live.succeeded();
   }

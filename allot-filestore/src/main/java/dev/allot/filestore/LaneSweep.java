@@ -95,6 +95,7 @@ final class LaneSweep {
     store.forEach(keys.outputs(), object -> outputs.put(taskOf(object.key())));
     Set<JobInput> pinned = Set.copyOf(awaitedJobs);
     pool.forEachTask(all, this::note);
+    pool.forEachExpired(lane, null, this::note);
     // A rerun may have taken over a set from a result that expired during that pass.
     pool.forEachTask(all.inStates(UNFINISHED), this::note);
     for (JobInput job : Sets.difference(awaitedJobs, pinned)) {
@@ -161,7 +162,7 @@ final class LaneSweep {
     inputs.clear();
     try {
       if (!sets.isEmpty()) {
-        new Pin(0, 0, 0, false, sets).write(store, keys.pins(""), false);
+        new Pin(0, 0, 0, false, sets).write(store, keys.pins(""));
       }
     } catch (IOException | RuntimeException _) {
       // A store that is full must still be swept.
@@ -236,9 +237,13 @@ final class LaneSweep {
 
   private void markSetsOf(Pin pin) throws IOException {
     for (Collected task : pin.tasks()) {
-      if (task.set() != null) {
-        needed.addSet(task.set());
-      }
+      note(task);
+    }
+  }
+
+  private void note(Collected task) throws IOException {
+    if (task.set() != null) {
+      needed.addSet(task.set());
     }
   }
 

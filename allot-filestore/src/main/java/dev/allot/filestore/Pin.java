@@ -111,14 +111,8 @@ record Pin(
         .with(List.copyOf(byTask.values()));
   }
 
-  void write(ObjectStore store, String start, boolean atLevel6) throws IOException {
-    Pin kept =
-        atLevel6
-            ? this
-            : with(
-                Lists.transform(
-                    tasks, each -> new Collected(each.task(), each.item(), each.set())));
-    byte[] json = JSON.writeValueAsBytes(kept);
+  void write(ObjectStore store, String start) throws IOException {
+    byte[] json = JSON.writeValueAsBytes(this);
     store.put(start + FileSets.digest(json), json);
   }
 

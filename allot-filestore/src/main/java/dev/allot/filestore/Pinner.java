@@ -28,8 +28,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The sweeper's part in pinning the jobs that tasks wait for. Results expire whether or not the
- * store serves, so it keeps the pins that it cannot write on its own disk.
+ * The sweeper's part in pinning the jobs that tasks wait for. Before level 7 a result leaves nothing
+ * when it expires, even while the store is away, so pins that cannot be written go to its own disk.
  */
 final class Pinner {
   /** For so long a missing pin is expected from the disk of an earlier sweeper. */
@@ -94,8 +94,12 @@ final class Pinner {
         || !(runningToo || chain.ended())) {
       return true;
     }
+    if (shardsKeep(job) && outputs.live(lane, chain).listsAll()) {
+      pinForReruns(lane, job, chain, damaged);
+      return true;
+    }
     try {
-      return outputs.pin(lane.identity(), job, chain, damaged)
+      return outputs.pin(lane, job, chain, damaged)
           || Loading.get(lacking, List.of(lane.identity(), job), Stopwatch::createStarted)
                   .elapsed()
                   .compareTo(PATIENCE)
@@ -103,7 +107,23 @@ final class Pinner {
     } catch (IOException _) {
       Files.createDirectories(held.root());
       held.put(ObjectStore.MARK, new byte[1]);
-      return heldOutputs.pin(lane.identity(), job, chain, _ -> {});
+      return heldOutputs.pin(lane, job, chain, _ -> {});
+    }
+  }
+
+  /** A task from level 5 names no id, and so does not keep its job's record. */
+  private boolean shardsKeep(JobInput job) {
+    return pool.isAt(7) && job.jobId() != null;
+  }
+
+  /** The job's record goes once its followers have ended, and one of them may then be rerun. */
+  private void pinForReruns(FileLane lane, JobInput job, JobChain chain, Consumer<String> damaged) {
+    try {
+      if (chain.ended()) {
+        outputs.pin(lane, job, chain, damaged);
+      }
+    } catch (IOException _) {
+      // The next review tries again, and no waiting task depends on it.
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.allot.filestore;
 
+import dev.allot.files.Collected;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
@@ -73,6 +75,13 @@ public interface PoolFacts {
   }
 
   TaskPage tasks(TaskQuery query, @Nullable String after);
+
+  /**
+   * The successes whose results have expired, of one job or of all the lane's. Call it after a
+   * listing of results, as one may expire during that. Throws if a shard is out of reach.
+   */
+  void forEachExpired(FileLane lane, @Nullable Job job, Parallel.Step<Collected> action)
+      throws IOException;
 
   /** A task can arrive before the view that has its lane. */
   default FileLane lane(long identity) throws FileSupply.Away {

@@ -89,7 +89,7 @@ final class Sweeper {
       if (!pool.sweeps()) {
         return;
       }
-      if (pool.isAt(6) && !pool.hasFileStore()) {
+      if (!pool.hasFileStore()) {
         findStore();
         pool.noteFileStore();
       }

@@ -1,5 +1,10 @@
 package dev.allot.filestore;
 
+import com.google.common.collect.ArrayListMultimap;
+import dev.allot.files.Collected;
+import com.google.common.collect.ListMultimap;
+import dev.allot.files.Parallel;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.reflect.Reflection;
@@ -45,6 +50,9 @@ abstract class StoreCase {
   final Log log = new Log(_ -> {});
   final List<Task> tasks = new ArrayList<>();
   final List<Job> jobs = new ArrayList<>();
+  /** By job id. */
+  final ListMultimap<Long, Collected> expired = ArrayListMultimap.create();
+
   Runnable duringListing = () -> {};
   WatchedStore store;
   private Sweeper sweeper;
@@ -141,6 +149,14 @@ abstract class StoreCase {
               .filter(each -> each.id() == id)
               .findAny()
               .orElseThrow(() -> new ApiException(ApiError.Code.NOT_FOUND, "no job"));
+        }
+
+        @Override
+        public void forEachExpired(FileLane lane, Job job, Parallel.Step<Collected> action)
+            throws IOException {
+          for (Collected task : job == null ? expired.values() : expired.get(job.id())) {
+            action.take(task);
+          }
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.allot.gateway;
 
+import dev.allot.shard.model.KeptResults;
+
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
@@ -16,6 +18,9 @@ public interface BackupApi {
 
   /** Says that the backup with this {@link BackupHead#fileHold} is on a disk. */
   void saved(String hold, Reply<Boolean> reply);
+
+  /** What a shard's expired results had collected. It needs level 7. */
+  void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply);
 
   /** Founds a pool whose shards wait for their pages, and answers with the backup's id. */
   void found(byte[] state, Reply<String> reply);

@@ -1,5 +1,12 @@
 package dev.allot.node;
 
+import dev.allot.files.Collected;
+import java.io.IOException;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.KeptResults;
+import dev.allot.lane.Lane;
+import dev.allot.files.Parallel;
+
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Reply;
@@ -84,6 +91,43 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
   @Override
   public TaskPage tasks(TaskQuery query, @Nullable String after) {
     return await((api, reply) -> api.tasks(query, after, TaskQuery.MAX_LIMIT, reply));
+  }
+
+  @Override
+  public void forEachExpired(FileLane files, @Nullable Job job, Parallel.Step<Collected> action)
+      throws IOException {
+    View view = latestView();
+    if (view.level() < 7) {
+      return;
+    }
+    for (Lane lane : view.poolConfig().lanes().leavesWithin("")) {
+      if (lane.identity() == files.identity()) {
+        for (int shard : lane.shards()) {
+          forEachExpiredOn(shard, lane, job, action);
+        }
+      }
+    }
+  }
+
+  private void forEachExpiredOn(
+      int shard, Lane lane, @Nullable Job job, Parallel.Step<Collected> action) throws IOException {
+    byte[] from = null;
+    do {
+      var query =
+          new KeptResults.Query(lane.id(), lane.serial(), job == null ? null : job.job(), from);
+      KeptResults.Page page = await((api, reply) -> api.backups().keptResults(shard, query, reply));
+      for (KeptResults row : page.rows()) {
+        long id = row.job().id();
+        if (job == null || id == job.id() || id == JobRef.UNNUMBERED || job.id() <= 0) {
+          for (KeptResults.Success task : row.tasks()) {
+            action.take(
+                new Collected(
+                    task.task(), task.item(), task.set(), task.keyHash(), task.finishedAtMs()));
+          }
+        }
+      }
+      from = page.next();
+    } while (from != null);
   }
 
   private <T> T await(BiConsumer<PoolApi, Reply<T>> call) {

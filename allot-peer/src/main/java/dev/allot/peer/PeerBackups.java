@@ -1,5 +1,7 @@
 package dev.allot.peer;
 
+import dev.allot.shard.model.KeptResults;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -41,6 +43,11 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
   @Override
   public void saved(String hold, Reply<Boolean> reply) {
     api.serve(reply, (gateway, once) -> gateway.backups().saved(hold, once));
+  }
+
+  @Override
+  public void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply) {
+    api.serve(reply, (gateway, once) -> gateway.backups().keptResults(shard, query, once));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.allot.shard;
 
+import dev.allot.shard.cleanup.KeptRows;
+
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -90,6 +92,7 @@ public final class Shard {
   private final Ageing ageing;
   private final AuditRows auditRows;
   private final ShardSnapshots snapshots;
+  private final KeptRows keptRows;
   private final long openedAtAgeMs;
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
@@ -148,7 +151,8 @@ public final class Shard {
             context.on(loop));
     tasks = new Tasks(state, batch, backlog, rows, parking, jobs, cancellations, results, loop);
     listing = new TaskListing(state, batch, rows, parking, tasks, results, this::flush);
-    expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, pace);
+    keptRows = new KeptRows(state, batch, rows, this::flush);
+    expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, keptRows, pace);
     deadLanes =
         new DeadLanes(
             state,
@@ -203,6 +207,10 @@ public final class Shard {
 
   public AuditRows auditRows() {
     return auditRows;
+  }
+
+  public KeptRows keptRows() {
+    return keptRows;
   }
 
   public ShardSnapshots snapshots() {

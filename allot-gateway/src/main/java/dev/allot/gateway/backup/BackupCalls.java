@@ -1,5 +1,7 @@
 package dev.allot.gateway.backup;
 
+import dev.allot.shard.model.KeptResults;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
@@ -174,6 +176,16 @@ public final class BackupCalls {
 
   private static String hex(long id) {
     return HexFormat.of().toHexDigits(id);
+  }
+
+  public void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply) {
+    rpc.call(
+        shard,
+        new Request.ListKept(query),
+        0,
+        Response.KeptListed.class,
+        answer -> reply.ok(answer.page()),
+        failure -> reply.fail(failure.toError()));
   }
 
   static void checkShard(View view, int shard) {

@@ -1,5 +1,7 @@
 package dev.allot.node.api;
 
+import dev.allot.shard.model.KeptResults;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.AuditPage;
 import dev.allot.api.BackupHead;
@@ -418,6 +420,11 @@ final class CannedPool implements PoolApi {
       @Override
       public void page(String pool, int shard, String after, Reply<BackupPage> reply) {
         reply.ok(new BackupPage(new byte[1], "1"));
+      }
+
+      @Override
+      public void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply) {
+        reply.ok(new KeptResults.Page(List.of(), null));
       }
 
       @Override

@@ -155,7 +155,7 @@ public final class DeadLanes {
       ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
       for (ResultBlock.LaneResults part : block.lanes()) {
         if (part.lane() == lane) {
-          Expiry.keysOf(part).forEach(this::delete);
+          Expiry.keysOf(lane, part.tasks()).forEach(this::delete);
           List<ResultBlock.LaneResults> others =
               block.lanes().stream().filter(each -> each.lane() != lane).toList();
           batch.replace(

@@ -1,5 +1,10 @@
 package dev.allot.shard.cleanup;
 
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.KeptResults;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
@@ -41,6 +46,7 @@ public final class Expiry {
   private final Results results;
 
   private final JobSweep sweep;
+  private final KeptRows kept;
   private final Pace pace;
   private long keepMs;
   private long creditBytes;
@@ -59,8 +65,10 @@ public final class Expiry {
       JobRows jobs,
       JobReports reports,
       OldRows oldRows,
+      KeptRows kept,
       Pace pace) {
-    sweep = new JobSweep(state, batch, jobs, reports, oldRows);
+    sweep = new JobSweep(state, batch, jobs, reports, oldRows, kept);
+    this.kept = kept;
     this.pace = pace;
     this.state = state;
     this.batch = batch;
@@ -111,6 +119,7 @@ public final class Expiry {
     long bytes = 0;
     List<Store.Row> blocks = new ArrayList<>();
     List<byte[]> keys = new ArrayList<>();
+    Map<JobRef, List<KeptResults.Success>> successes = new LinkedHashMap<>();
     for (Store.Row row :
         batch.scan(
             RowKeys.results(state.firstBlock),
@@ -125,7 +134,11 @@ public final class Expiry {
       }
       blocks.add(row);
       bytes += block.bytes();
-      block.lanes().forEach(part -> keys.addAll(keysOf(part)));
+      for (ResultBlock.LaneResults part : block.lanes()) {
+        List<Task> tasks = part.tasks();
+        keys.addAll(keysOf(part.lane(), tasks));
+        kept.note(part.lane(), tasks, successes);
+      }
     }
     if (!blocks.isEmpty()) {
       stepping = true;
@@ -135,16 +148,18 @@ public final class Expiry {
             Math.max(restUntilAgeMs, state.ageMs + pace.restMsAfter(bytes, batch.room()));
       }
       // These rows are long out of every cache, and nothing else writes those of a finished task.
-      batch.fetch(keys, rows -> delete(blocks, rows));
+      batch.fetch(keys, rows -> {
+ kept.keep(successes, state.firstBlock);
+ delete(blocks, rows);});
     }
   }
 
   /** Those of the rows that go with these results. */
-  static List<byte[]> keysOf(ResultBlock.LaneResults part) {
+  static List<byte[]> keysOf(int lane, List<Task> tasks) {
     List<byte[]> keys = new ArrayList<>();
-    for (Task task : part.tasks()) {
+    for (Task task : tasks) {
       keys.add(RowKeys.task(requireNonNull(TaskId.parse(task.id())).ref()));
-      keys.add(RowKeys.key(part.lane(), requireNonNull(task.key())));
+      keys.add(RowKeys.key(lane, requireNonNull(task.key())));
     }
     return keys;
   }

@@ -26,12 +26,15 @@ final class JobSweep {
   private final JobRows jobs;
   private final JobReports reports;
   private final OldRows oldRows;
+  private final KeptRows kept;
   private byte[] from = firstQueue();
+  private boolean countsRead;
   private long sweptToBlock;
   private long beganAgeMs = -1;
   private long nextAgeMs;
 
-  JobSweep(ShardState state, ShardBatch batch, JobRows jobs, JobReports reports, OldRows oldRows) {
+  JobSweep(ShardState state, ShardBatch batch, JobRows jobs, JobReports reports, OldRows oldRows, KeptRows kept) {
+    this.kept = kept;
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
@@ -50,7 +53,9 @@ final class JobSweep {
       sweptToBlock = state.firstBlock;
       jobs.anyOutlastResults = false;
     }
-    if (!readPage() && !oldRows.sweepSomeLists()) {
+    countsRead = countsRead || (!readPage() && !oldRows.sweepSomeLists());
+    if (countsRead && !kept.sweepSome()) {
+      countsRead = false;
       from = firstQueue();
       long tookMs = state.ageMs - beganAgeMs;
       nextAgeMs = state.ageMs + Math.clamp(RESTS_PER_SWEEP * tookMs, leastRestMs, longestRestMs);

@@ -42,6 +42,7 @@ public final class RowKeys {
   private static final byte CONTROL = 'h';
 
   private static final byte PARKED_OF_JOB = 'j';
+  private static final byte KEPT_RESULTS = 'k';
   private static final byte PARKED_IN_LINE = 'l';
   private static final byte CLOSED_PART = 'p';
   private static final byte PARKED = 'q';
@@ -222,6 +223,34 @@ public final class RowKeys {
   /** A queue may wait for one job in several ways. */
   public static byte[] follower(JobRef job, int shard, long queue, WaitKind kind) {
     return Bytes.concat(follower(job, shard, queue), kind.field.getBytes(UTF_8));
+  }
+
+  @Since(7)
+  public static byte[] keptResults(JobRef job, long block) {
+    return Bytes.concat(ofJob(KEPT_RESULTS, job), Longs.toByteArray(block));
+  }
+
+  /** What those of a lane begin with. */
+  @Since(7)
+  public static byte[] keptResultsOf(int lane) {
+    return named(KEPT_RESULTS, lane, "", 0).array();
+  }
+
+  /** What those of all jobs of that name begin with. */
+  @Since(7)
+  public static byte[] keptResultsOf(int lane, String job) {
+    return named(KEPT_RESULTS, lane, job, 1).put((byte) 0).array();
+  }
+
+  /** For a start that a name or an id follows. */
+  @Since(7)
+  public static byte[] afterAllOf(byte[] start) {
+    return Bytes.concat(start, afterAll());
+  }
+
+  @Since(7)
+  public static boolean isOfKeptResults(byte[] row) {
+    return row[0] == KEPT_RESULTS;
   }
 
   public static byte[] control(JobRef job) {

@@ -1,0 +1,44 @@
+package dev.allot.sim.stories;
+
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.allot.sim.patch.Patch;
+import dev.allot.sim.patch.PatchedPeer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@Tag("sweep")
+@Execution(ExecutionMode.CONCURRENT)
+class KeptResultsSwarmTest {
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("kept.seeds", 20));
+  }
+
+  static List<Patch> plantedBugs() {
+    String rows = "shard/cleanup/KeptRows";
+    return List.of(
+        new Patch(rows, "jobs.countsOf(job).isEmpty() &&", "jobs.tallyOf(job).expired() &&"),
+        new Patch(rows, "batch.delete(row);", ""));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aWaitingFollowerFindsExactlyItsJobsSuccesses(int seed) {
+    assertThat(KeptResultsTrial.run(seed)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("plantedBugs")
+  void theFirstSeedCatches(Patch bug, @TempDir Path folder) throws IOException {
+    try (PatchedPeer peer = new PatchedPeer(List.of(bug), folder)) {
+      assertThat(peer.call(KeptResultsTrial.class, "run", int.class, 1)).isNotEmpty();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.allot.sim.stories;
+
+import dev.allot.api.ApiException;
+import java.util.ArrayList;
+import dev.allot.sim.swarm.Dice;
+import dev.allot.api.JobInput;
+import dev.allot.shard.model.KeptResults;
+import dev.allot.lane.Lane;
+import dev.allot.api.Lanes;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.SplittableRandom;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import dev.allot.sim.check.ViewCheck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * Draws jobs whose results expire while followers wait, with faults and a restore. The model is the
+ * set of each job's successes. A follower must find exactly those, and nothing may outlast it.
+ */
+public final class KeptResultsTrial {
+  private static final long RETENTION_MS = 10_000;
+
+  private final int seed;
+  private final Dice dice;
+  private final Map<String, Set<Long>> successes = new TreeMap<>();
+  private final List<String> takers = new ArrayList<>();
+  private final int shards;
+  private Stage stage;
+
+  private KeptResultsTrial(int seed) {
+    this.seed = seed;
+    dice = new Dice(new SplittableRandom(seed));
+    stage = BackupStoriesTest.original(seed, dice.between(5, 8));
+ shards = stage.view().shards().count();
+  }
+
+  /** Answers what went wrong, or nothing. */
+  public static String run(int seed) {
+    try {
+      new KeptResultsTrial(seed).play();
+      return "";
+    } catch (AssertionError | ApiException e) {
+      return e.toString();
+    }
+  }
+
+  private void play() {
+    Lanes lanes = new Lanes(Map.of("a", Stage.lane(1)), RETENTION_MS + "ms");
+    stage.<Lanes>call((api, reply) -> api.setLanes(lanes, reply));
+    for (int job = 0; job < 6; job++) {
+      send("j" + "0".repeat(job), job == 0 || dice.chance(0.6));
+    }
+    ViewCheck views = new ViewCheck(_ -> {});
+    views.succeed(stage.view());
+    stage.world.watch(views);
+    disturb(dice.between(0, 40));
+    if (dice.chance(0.5)) {
+      SimulatedBackup backup = SimulatedBackup.take(stage, _ -> disturb(1));
+      stage = BackupStoriesTest.empty(views.successor(), seed, dice.between(3, 8));
+      backup.restore(stage, () -> {});
+    }
+    disturb(40);
+    stage.world.runForMs(12 * RETENTION_MS);
+
+    assertThat(BackupStoriesTest.allTasks(stage)).map(Task::id).hasSameElementsAs(takers);
+    successes.forEach(
+        (job, items) -> assertThat(kept(job)).as("%s %s", job, stage.jobs(job)).containsExactlyInAnyOrderElementsOf(items));
+    assertThat(kept(null)).hasSize(successes.values().stream().mapToInt(Set::size).sum());
+
+    takers.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
+    stage.world.runForMs(6 * RETENTION_MS);
+    assertThat(kept(null)).as("rows after the last follower").isEmpty();
+  }
+
+  private void send(String job, boolean followed) {
+    List<TaskRequest> tasks = new ArrayList<>();
+    Set<Long> items = new TreeSet<>();
+    for (long item = dice.logBetween(1, 30); item > 0; item--) {
+      boolean fails = item > 1 && dice.chance(0.2);
+      tasks.add(
+          TaskRequest.builder("a")
+              .job(job)
+              .key(job + ":" + item)
+              .command(fails ? List.of("false") : null)
+              .sleepMs(fails ? null : Long.valueOf(dice.logBetween(1, 15_000)))
+              .build());
+      if (!fails) {
+        items.add(item);
+      }
+    }
+    stage.submit(tasks);
+    if (followed) {
+      successes.put(job, items);
+      takers.addAll(
+          stage.submit(
+              List.of(
+                  TaskRequest.builder("a")
+                      .key("after " + job)
+                      .command(List.of("true"))
+                      .needs(List.of("absent"))
+                      .afterAny(List.of(job))
+                      .inputFrom(List.of(JobInput.of(job)))
+                      .build())));
+    }
+  }
+
+  private void disturb(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      BackupStoriesTest.strike(
+          stage, dice.between(0, shards - 1), dice.random());
+      stage.world.runForMs(1_000);
+    }
+  }
+
+  /** The items that the shards list. */
+  private List<Long> kept(@Nullable String job) {
+    Lane lane = stage.view().poolConfig().lanes().leaf("a");
+    List<Long> items = new ArrayList<>();
+    for (int shard : lane.shards()) {
+      byte[] from = null;
+      do {
+        var query = new KeptResults.Query(lane.id(), lane.serial(), job, from);
+        KeptResults.Page page =
+            SimulatedBackup.insist(
+                stage, (api, reply) -> api.backups().keptResults(shard, query, reply));
+        page.rows().forEach(row -> row.tasks().forEach(task -> items.add(task.item())));
+        from = page.next();
+      } while (from != null);
+    }
+    return items;
+  }
+}
