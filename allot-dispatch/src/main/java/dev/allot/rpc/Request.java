@@ -1,7 +1,5 @@
 package dev.allot.rpc;
 
-import dev.allot.shard.model.KeptResults;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.JobChange;
 import dev.allot.api.Since;
@@ -11,6 +9,7 @@ import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.LaneKey;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.NewTask;

@@ -1,7 +1,5 @@
 package dev.allot.rpc;
 
-import dev.allot.shard.model.KeptResults;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.allot.api.ApiError;
@@ -19,6 +17,7 @@ import dev.allot.shard.model.FeedPart;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;

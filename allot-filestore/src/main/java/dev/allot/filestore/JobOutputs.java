@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a job's successful tasks have collected. The shards say so for as long as the job has a
- * record, which also says whether a list is whole. A {@link Pin} says it for results that expired
+ * Finds what a job's successful tasks have collected. The shards say so for as long as the job has
+ * a record, which also says whether a list is whole. A {@link Pin} says it for results that expired
  * before level 7, and for a task that outlasts the record, as the rerun of a follower may.
  */
 final class JobOutputs {

@@ -3,7 +3,6 @@ package dev.allot.filestore;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Lists;
 import dev.allot.api.FileRules;
 import dev.allot.api.Job;
 import dev.allot.api.Json;

@@ -28,8 +28,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The sweeper's part in pinning the jobs that tasks wait for. Before level 7 a result leaves nothing
- * when it expires, even while the store is away, so pins that cannot be written go to its own disk.
+ * The sweeper's part in pinning the jobs that tasks wait for. Before level 7 a result leaves
+ * nothing when it expires, even while the store is away, so pins that cannot be written go to its
+ * own disk.
  */
 final class Pinner {
   /** For so long a missing pin is expected from the disk of an earlier sweeper. */

@@ -1,7 +1,5 @@
 package dev.allot.filestore;
 
-import dev.allot.files.Collected;
-
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
@@ -9,6 +7,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.files.Collected;
 import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;

@@ -1,9 +1,5 @@
 package dev.allot.filestore;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.allot.api.Task;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.JobInput;
 import dev.allot.api.Lanes;
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
@@ -25,9 +22,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobOutputsTest extends StoreCase {
   private static final JobInput MAP = JobInput.of("map").withJobId(7);
@@ -209,7 +206,12 @@ class JobOutputsTest extends StoreCase {
     age();
     LaneCensus census = census();
     ObjectStore raw = store.unwatched();
-    sweeper().sweep(census, storeTimeMs, HOUR_MS, hold -> new LaneSweep(raw, pool, LANE, storeTimeMs, census).run(pinner(raw), hold));
+    sweeper()
+        .sweep(
+            census,
+            storeTimeMs,
+            HOUR_MS,
+            hold -> new LaneSweep(raw, pool, LANE, storeTimeMs, census).run(pinner(raw), hold));
 
     assertThat(fileOf("forgotten")).doesNotExist();
     assertThat(local.resolve("held")).doesNotExist();

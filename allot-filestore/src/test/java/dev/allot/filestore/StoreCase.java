@@ -1,12 +1,9 @@
 package dev.allot.filestore;
 
-import com.google.common.collect.ArrayListMultimap;
-import dev.allot.files.Collected;
-import com.google.common.collect.ListMultimap;
-import dev.allot.files.Parallel;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.reflect.Reflection;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -18,8 +15,10 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.Packer;
+import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
@@ -50,6 +49,7 @@ abstract class StoreCase {
   final Log log = new Log(_ -> {});
   final List<Task> tasks = new ArrayList<>();
   final List<Job> jobs = new ArrayList<>();
+
   /** By job id. */
   final ListMultimap<Long, Collected> expired = ArrayListMultimap.create();
 

@@ -1,10 +1,9 @@
 package dev.allot.gateway;
 
-import dev.allot.shard.model.KeptResults;
-
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
+import dev.allot.shard.model.KeptResults;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

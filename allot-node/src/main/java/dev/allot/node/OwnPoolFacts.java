@@ -1,26 +1,25 @@
 package dev.allot.node;
 
-import dev.allot.files.Collected;
-import java.io.IOException;
-import dev.allot.shard.model.JobRef;
-import dev.allot.shard.model.KeptResults;
-import dev.allot.lane.Lane;
-import dev.allot.files.Parallel;
-
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Reply;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.files.Collected;
+import dev.allot.files.Parallel;
 import dev.allot.filestore.PoolFacts;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.FileLane;
+import dev.allot.lane.Lane;
 import dev.allot.node.http.PoolCalls;
 import dev.allot.peer.Peer;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.KeptResults;
 import dev.allot.view.ConfigAmendment;
 import dev.allot.view.HeldBackups;
 import dev.allot.view.View;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;

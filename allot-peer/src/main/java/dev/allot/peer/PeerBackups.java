@@ -1,7 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.shard.model.KeptResults;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -12,6 +10,7 @@ import dev.allot.api.Reply;
 import dev.allot.gateway.BackupApi;
 import dev.allot.gateway.backup.SavedConfig;
 import dev.allot.gateway.lane.Precondition;
+import dev.allot.shard.model.KeptResults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,7 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.shard.cleanup.KeptRows;
-
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -21,6 +19,7 @@ import dev.allot.shard.claim.Claims;
 import dev.allot.shard.claim.WorkerOrders;
 import dev.allot.shard.cleanup.DeadLanes;
 import dev.allot.shard.cleanup.Expiry;
+import dev.allot.shard.cleanup.KeptRows;
 import dev.allot.shard.job.JobPermitIssuer;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.shard.queue.JobLimits;

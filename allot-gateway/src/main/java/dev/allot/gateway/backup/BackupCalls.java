@@ -1,7 +1,5 @@
 package dev.allot.gateway.backup;
 
-import dev.allot.shard.model.KeptResults;
-
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
@@ -17,6 +15,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.backup.BackupCodec;
 import dev.allot.shard.backup.ShardSnapshots;
+import dev.allot.shard.model.KeptResults;
 import dev.allot.view.AuditRecord;
 import dev.allot.view.ConfigAmendment;
 import dev.allot.view.HeldBackups;

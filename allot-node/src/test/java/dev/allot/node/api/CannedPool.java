@@ -1,7 +1,5 @@
 package dev.allot.node.api;
 
-import dev.allot.shard.model.KeptResults;
-
 import dev.allot.api.ApiError;
 import dev.allot.api.AuditPage;
 import dev.allot.api.BackupHead;
@@ -50,6 +48,7 @@ import dev.allot.rpc.GossipSummary;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.ShardReadings;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.WaitCounts;
 import java.util.Collections;
 import java.util.List;

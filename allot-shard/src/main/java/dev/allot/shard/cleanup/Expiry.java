@@ -1,10 +1,5 @@
 package dev.allot.shard.cleanup;
 
-import dev.allot.shard.model.JobRef;
-import dev.allot.shard.model.KeptResults;
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Task;
@@ -12,6 +7,8 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.shard.job.JobReports;
+import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.ResultBlock;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.state.JobRows;
@@ -22,7 +19,9 @@ import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.OldRows;
 import dev.allot.task.TaskId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Deletes results, their keys and their jobs' counts once they are older than the pool's retention.
@@ -148,9 +147,12 @@ public final class Expiry {
             Math.max(restUntilAgeMs, state.ageMs + pace.restMsAfter(bytes, batch.room()));
       }
       // These rows are long out of every cache, and nothing else writes those of a finished task.
-      batch.fetch(keys, rows -> {
- kept.keep(successes, state.firstBlock);
- delete(blocks, rows);});
+      batch.fetch(
+          keys,
+          rows -> {
+            kept.keep(successes, state.firstBlock);
+            delete(blocks, rows);
+          });
     }
   }
 

@@ -33,7 +33,13 @@ final class JobSweep {
   private long beganAgeMs = -1;
   private long nextAgeMs;
 
-  JobSweep(ShardState state, ShardBatch batch, JobRows jobs, JobReports reports, OldRows oldRows, KeptRows kept) {
+  JobSweep(
+      ShardState state,
+      ShardBatch batch,
+      JobRows jobs,
+      JobReports reports,
+      OldRows oldRows,
+      KeptRows kept) {
     this.kept = kept;
     this.state = state;
     this.batch = batch;

@@ -1,19 +1,20 @@
 package dev.allot.shard.cleanup;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Task;
 import dev.allot.codec.Codec;
-import java.util.HashMap;
+import dev.allot.env.Store;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.state.JobRows;
 import dev.allot.shard.model.KeptResults;
-import java.util.List;
-import java.util.Map;
+import dev.allot.shard.state.JobRows;
+import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.shard.state.ShardState;
-import dev.allot.env.Store;
-import dev.allot.api.Task;
-import static java.util.Objects.requireNonNullElse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Writes a shard's {@link KeptResults}, lists them, and deletes those of forgotten jobs. */
 public final class KeptRows {
@@ -70,7 +71,10 @@ public final class KeptRows {
     byte[] first = job == null ? RowKeys.keptResultsOf(lane) : RowKeys.keptResultsOf(lane, job);
     List<Store.Row> rows =
         batch.scan(
-            requireNonNullElse(query.from(), first), RowKeys.afterAllOf(first), STEP_ROWS, STEP_BYTES);
+            requireNonNullElse(query.from(), first),
+            RowKeys.afterAllOf(first),
+            STEP_ROWS,
+            STEP_BYTES);
     return new KeptResults.Page(
         rows.stream()
             .map(KeptRows::decode)

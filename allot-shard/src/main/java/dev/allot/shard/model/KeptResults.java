@@ -1,14 +1,15 @@
 package dev.allot.shard.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
-import java.util.List;
 import com.google.common.primitives.Longs;
-import org.jspecify.annotations.Nullable;
 import dev.allot.api.Result;
 import dev.allot.api.Since;
 import dev.allot.api.Task;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's successes that expired together had collected. It stays as long as the job's counts,

@@ -125,7 +125,8 @@ public final class Followers {
       return new Letter.Verdict(follow, hadPassed ? failure : Gates.FORGOTTEN, unmet, null);
     }
     Letter.Verdict verdict =
-        follow.metBeforeEra() == null
+        // A taker of files follows until it ends, also when its waits are checked again.
+        follow.metBeforeEra() == null || follow.on().kind() == WaitKind.INPUT
             ? record.verdictOn(follow)
             : record.secondVerdictOn(follow, state::mayHaveLostResults);
     successors.note(follow, verdict);

@@ -1,24 +1,25 @@
 package dev.allot.sim.stories;
 
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.sim.patch.Patch;
 import dev.allot.sim.patch.PatchedPeer;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Tag("sweep")
 @Execution(ExecutionMode.CONCURRENT)
 class KeptResultsSwarmTest {
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, Integer.getInteger("kept.seeds", 20));
+    return IntStream.rangeClosed(1, Integer.getInteger("kept.seeds", 40));
   }
 
   static List<Patch> plantedBugs() {

@@ -1,23 +1,24 @@
 package dev.allot.sim.stories;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.allot.api.ApiException;
-import java.util.ArrayList;
-import dev.allot.sim.swarm.Dice;
 import dev.allot.api.JobInput;
-import dev.allot.shard.model.KeptResults;
-import dev.allot.lane.Lane;
 import dev.allot.api.Lanes;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.SplittableRandom;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.lane.Lane;
+import dev.allot.shard.model.KeptResults;
+import dev.allot.sim.check.ViewCheck;
+import dev.allot.sim.swarm.Dice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import dev.allot.sim.check.ViewCheck;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws jobs whose results expire while followers wait, with faults and a restore. The model is the
@@ -37,7 +38,7 @@ public final class KeptResultsTrial {
     this.seed = seed;
     dice = new Dice(new SplittableRandom(seed));
     stage = BackupStoriesTest.original(seed, dice.between(5, 8));
- shards = stage.view().shards().count();
+    shards = stage.view().shards().count();
   }
 
   /** Answers what went wrong, or nothing. */
@@ -70,7 +71,10 @@ public final class KeptResultsTrial {
 
     assertThat(BackupStoriesTest.allTasks(stage)).map(Task::id).hasSameElementsAs(takers);
     successes.forEach(
-        (job, items) -> assertThat(kept(job)).as("%s %s", job, stage.jobs(job)).containsExactlyInAnyOrderElementsOf(items));
+        (job, items) ->
+            assertThat(kept(job))
+                .as("%s %s", job, stage.jobs(job))
+                .containsExactlyInAnyOrderElementsOf(items));
     assertThat(kept(null)).hasSize(successes.values().stream().mapToInt(Set::size).sum());
 
     takers.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
@@ -112,8 +116,7 @@ public final class KeptResultsTrial {
 
   private void disturb(int seconds) {
     for (int second = 0; second < seconds; second++) {
-      BackupStoriesTest.strike(
-          stage, dice.between(0, shards - 1), dice.random());
+      BackupStoriesTest.strike(stage, dice.between(0, shards - 1), dice.random());
       stage.world.runForMs(1_000);
     }
   }
