@@ -29,7 +29,7 @@ Ranks that set `OMPI_MCA_pml` themselves still ran alone. With that set to `ob1`
 
 **`sinfo` (N24)** spread the pool's use evenly over its machines. It now places the running tasks that its token sees, and spreads only the rest. That costs a listing. Other teams' tasks, and the further slots of tasks that `sbatch` did not send, are still spread, as no call shows them. `test_sinfo_tells_a_full_machine_from_an_idle_one` was an expected failure, and fails at 91a3c143.
 
-**Still open of N24.** `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. We tried this at the top of `PeerRoom.obstacleTo`, so that a task of a whole peer shares it with none:
+**The rest of N24,** which [was mended later](../exclusive-tasks.md). `--exclusive` runs beside slowed tasks, which is how the pool gives back a share at once. We tried this at the top of `PeerRoom.obstacleTo`, so that a task of a whole peer shares it with none:
 
 ```java
 if (slots > 1 && tasks.stream().anyMatch(other -> Math.max(task.slots(), other.slots()) >= slots)) {

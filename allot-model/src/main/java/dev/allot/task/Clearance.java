@@ -38,6 +38,7 @@ public record Clearance(Space coming, boolean underWay, List<Candidate> candidat
       int width = shape.slotsOn(peer);
       long tasks =
           Math.min(Math.max(1, slots / width), guaranteedSlots / (bid.guaranteed() ? width : 1));
+      tasks = shape.exclusive() && slots < width ? 0 : tasks;
       tasks = Math.min(tasks, memoryMb / Math.max(1, shape.limitMb(peer.memoryMb(), peer.slots())));
       for (Map.Entry<String, Integer> need : shape.devices().entrySet()) {
         tasks = Math.min(tasks, devices.getOrDefault(need.getKey(), 0) / need.getValue());

@@ -41,7 +41,9 @@ public record Occupancy(
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
       boolean leavesSlots =
-          !other.guaranteed() || (other.width() <= spareSlots && other.shape().devices().isEmpty());
+          !bid.shape().exclusive()
+              && (!other.guaranteed()
+                  || (other.width() <= spareSlots && other.shape().devices().isEmpty()));
       long lengthMs = other.usualMs();
       return isFor(other)
           || (leavesSlots

@@ -57,6 +57,7 @@ public record Offer(
     return shape.fits(peer)
         && shape.limitMb(peer.memoryMb(), peer.slots()) <= memoryMb
         && (shape.slowable() || shape.slotsOn(peer) <= guaranteedSlots)
+        && (!shape.exclusive() || (free && terms.occupancy.idleSlots() >= peer.slots()))
         && shape.findsDevicesIn(devices);
   }
 

@@ -90,9 +90,12 @@ public record Shape(
     return !devices.isEmpty() || labels.contains(DEVICE_LABEL);
   }
 
-  /** Slowing a task that holds a device would only keep the device from others for longer. */
+  /**
+   * Slowing a task that holds a device would only keep the device from others for longer, and
+   * nothing may run beside an exclusive one.
+   */
   public boolean slowable() {
-    return !neverSlowed && !holdsDevices();
+    return !neverSlowed && !exclusive && !holdsDevices();
   }
 
   public boolean fits(Member peer) {

@@ -122,6 +122,11 @@ final class Execution implements Tenant {
   }
 
   @Override
+  public boolean exclusive() {
+    return shape.exclusive();
+  }
+
+  @Override
   public boolean hardToPlace() {
     return slots() > 1 || !shape.labels().isEmpty();
   }

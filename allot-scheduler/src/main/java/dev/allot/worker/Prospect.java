@@ -23,6 +23,11 @@ record Prospect(Bid bid, int slots, long limitMb) implements Tenant {
   }
 
   @Override
+  public boolean exclusive() {
+    return bid.shape().exclusive();
+  }
+
+  @Override
   public boolean slowable() {
     return !bid.guaranteed();
   }

@@ -39,7 +39,7 @@ record RoomForecast(long clearsInMs, long riskedMs) {
     List<Leaving> leaving = new ArrayList<>();
     for (Tenant task : tasks) {
       lackingMb += countedMb.applyAsLong(task);
-      lackingSlots += task.guaranteed() ? task.slots() : 0;
+      lackingSlots += task.slotsKeptFrom(awaited);
       if (!task.alike(awaited)) {
         leaving.add(new Leaving(task, leftMs(task, (long) awaited.bid().gatheringMs())));
       }
@@ -56,7 +56,7 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       Leaving next = rest.next();
       Tenant task = next.task;
       lackingMb -= countedMb.applyAsLong(task);
-      lackingSlots -= task.guaranteed() ? task.slots() : 0;
+      lackingSlots -= task.slotsKeptFrom(awaited);
       task.devices().forEach((kind, count) -> free.merge(kind, count, Integer::sum));
       waitMs = next.leftMs;
       squares += (double) waitMs * waitMs;

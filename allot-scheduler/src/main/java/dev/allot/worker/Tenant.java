@@ -22,6 +22,11 @@ interface Tenant {
     return slots() > 1;
   }
 
+  /** Whether it must have the peer to itself. */
+  default boolean exclusive() {
+    return false;
+  }
+
   /** False if it is guaranteed whatever its standing. */
   boolean slowable();
 
@@ -83,7 +88,15 @@ interface Tenant {
 
   /** Whether the other could take its place. */
   default boolean alike(Tenant other) {
-    return lane() == other.lane() && slots() == other.slots() && devices().equals(other.devices());
+    return lane() == other.lane()
+        && slots() == other.slots()
+        && exclusive() == other.exclusive()
+        && devices().equals(other.devices());
+  }
+
+  /** The slots that it cannot give up to a newcomer by being slowed. */
+  default int slotsKeptFrom(Tenant newcomer) {
+    return guaranteed() || newcomer.exclusive() ? slots() : 0;
   }
 
   default boolean borrows() {
