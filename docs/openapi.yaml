@@ -1290,7 +1290,7 @@ components:
         after_each: {type: string, description: "It starts once the task of that job whose key is `JOB:NUMBER` has succeeded, where the number is its own `position`, or the one in its own key. It is cancelled if that task does not succeed or does not exist."}
         hold: {type: boolean, default: false, description: "It waits until its job is released. It is not compared in a resend."}
         begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
-        max_running: {type: integer, description: The most tasks of its job that run at once.}
+        max_running: {type: integer, description: The most tasks of its job that run at once. They start in the order of their items.}
         spare_ids: {type: integer, description: "How many more ids its job takes if it is new, up to 1,000,000. The Nth is the job's id less N times the number of shards. sbatch gives them to an array's elements."}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}

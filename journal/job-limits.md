@@ -15,8 +15,8 @@ same shard, which is sent once the end of its task is committed. A shard stores 
 and asks for more. The issuer asks a holder that has been quiet for 5 s, which heals every lost answer. When the job is over nothing of it is left.
 
 A shard reuses a permit with no message. After 10 s it gives each one back as it comes free, and goes to the end of the line. Without that, one task
-that no peer fits would hold the only permit for ever, and a job that is fed without pause could starve a shard. The price is that a limited job's
-tasks do not start in the order of their indexes. In a split, permits on a shard that is out of reach stay there.
+that no peer fits would hold the only permit for ever, and a job that is fed without pause could starve a shard. The price is that such
+tasks do not start in order, so [those with items now take turns](limited-jobs-in-order.md). In a split, permits on a shard that is out of reach stay there.
 
 The swarm checks the limit at every start, and catches an issuer that forgets its table at a takeover.
 

@@ -141,6 +141,9 @@ public final class Tasks {
               ? Admitted.UNRECORDED
               : backlog.admit(task, wallMs);
       answers.add(answer);
+      if (!answer.equals(Admitted.MOVED)) {
+        state.limits.arrived(task, state.lanes.get(task.lane()));
+      }
       if (state.acceptedInTerm > acceptedBefore) {
         TaskQueue queue = state.queueOf(requireNonNull(answer.task()));
         if (state.nextQueue > nextQueueBefore) {
@@ -362,7 +365,7 @@ public final class Tasks {
       return new Explanation(Explanation.Cause.AFTER_JOB, jobs.items.explain(queue, task.index()));
     }
     if (scheduled.cause() == Explanation.Cause.NO_ROOM
-        && (queue.limit == null || queue.limit.spare() > 0)
+        && (queue.limit == null || queue.limit.spareFor(queue) > 0)
         && queue.failing != null
         && queue.failing.avoidsAny(loop.nowMs())) {
       return new Explanation(
@@ -370,7 +373,7 @@ public final class Tasks {
           "It avoids a peer on which tasks like it have just failed, and no other has room. That peer is tried again within ten minutes.");
     }
     if (queue.limit == null
-        || queue.limit.spare() > 0
+        || queue.limit.spareFor(queue) > 0
         || scheduled.cause() == Explanation.Cause.PAUSED
         || scheduled.cause() == Explanation.Cause.NO_ELIGIBLE_PEER) {
       return scheduled;
@@ -378,8 +381,8 @@ public final class Tasks {
     return new Explanation(
         Explanation.Cause.JOB_LIMIT,
         (queue.key().maxRunning() == 1
-                ? "Job %s runs at most %d task at once, and another of its tasks has that place."
-                : "Job %s runs at most %d tasks at once, and others of its tasks have those places.")
+                ? "Job %s runs at most %d task at once, and it is the turn of another."
+                : "Job %s runs at most %d tasks at once, and it is the turn of others.")
             .formatted(queue.key().job(), queue.key().maxRunning()));
   }
 

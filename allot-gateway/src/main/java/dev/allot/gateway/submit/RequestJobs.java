@@ -588,6 +588,7 @@ public final class RequestJobs {
             ? Long.valueOf(opened.id())
             : null,
         member.met.isEmpty() ? null : List.copyOf(member.met),
+        null,
         null);
   }
 

@@ -103,6 +103,7 @@ public final class Submitter {
     private final Item[] items;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
+    private final OrderedItems inOrder = new OrderedItems();
     private final long firstOrigin = context.random().nextLong();
 
     private LaneTree lanes = router.view().poolConfig().lanes();
@@ -205,6 +206,7 @@ public final class Submitter {
                 task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
                 senders.get(next).orElse(null));
         jobs().add(spec, task);
+        inOrder.add(spec, firstOrigin + next);
         items[next] =
             new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
         cost += items[next].cost();
@@ -341,6 +343,7 @@ public final class Submitter {
               ? null
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
+      task = router.view().level() >= 7 ? inOrder.mark(task) : task;
       return router.view().level() >= 6 ? task.sealedBy(context.sealer()) : task;
     }
 

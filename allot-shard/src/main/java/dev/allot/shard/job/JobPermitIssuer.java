@@ -11,6 +11,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,6 +47,8 @@ public final class JobPermitIssuer {
   private final Map<JobRef, SequencedMap<Integer, JobPermitReport.Part>> lines =
       new LinkedHashMap<>();
 
+  private final JobOrder order = new JobOrder();
+
   private IntConsumer remind = _ -> {};
   private long nextRollCallMs;
 
@@ -78,18 +81,20 @@ public final class JobPermitIssuer {
     }
     boolean changed =
         !holdings(report).equals(before == null ? Map.of() : holdings(before))
-            || report.era() > eraOf(report.shard());
+            || report.era() > eraOf(report.shard())
+            || !inOrder(report).equals(before == null ? List.of() : inOrder(before));
     record(report);
     lineUp(report);
     List<Integer> more = new ArrayList<>();
     List<JobPermitReport.Part> held = new ArrayList<>();
     for (JobPermitReport.Part part : report.parts()) {
-      more.add(grant(report.shard(), part));
-      int keeps = part.keeps() + more.getLast();
-      held.add(new JobPermitReport.Part(part.job(), part.limit(), keeps, part.wants()));
+      more.add(
+          part.next() == null
+              ? grant(report.shard(), part)
+              : Collections.frequency(order.next(part.job(), this::free), report.shard()));
+      held.add(part.granted(more.getLast()));
     }
-    JobPermitReport after =
-        new JobPermitReport(report.shard(), report.term(), report.number(), held, report.era());
+    JobPermitReport after = report.withParts(held);
     record(after);
     if (changed || !after.equals(report)) {
       batch.put(RowKeys.permits(report.shard()), after);
@@ -98,6 +103,19 @@ public final class JobPermitIssuer {
       reply.accept(more);
     }
     remindFirstInLines();
+    order.jobs().stream()
+        .flatMap(job -> order.next(job, this::free).stream())
+        .distinct()
+        .toList()
+        .forEach(remind::accept);
+  }
+
+  /** What a new owner must know of a report, to keep the order of items. */
+  private static List<Object> inOrder(JobPermitReport report) {
+    return Stream.<Object>concat(
+            report.parts().stream().filter(part -> part.next() != null),
+            report.arrivalsOrNone().stream())
+        .toList();
   }
 
   /** Keeps nothing aside for a shard that cannot be reached. */
@@ -118,7 +136,7 @@ public final class JobPermitIssuer {
     }
     for (JobPermitReport report : List.copyOf(reports.values())) {
       long silentMs = loop.nowMs() - contactAtMs.getOrDefault(report.shard(), 0L);
-      if (!report.parts().isEmpty() && silentMs >= REMIND_AFTER_MS) {
+      if ((!report.parts().isEmpty() || report.arrivals() != null) && silentMs >= REMIND_AFTER_MS) {
         contactAtMs.put(report.shard(), loop.nowMs());
         remind.accept(report.shard());
       }
@@ -132,6 +150,7 @@ public final class JobPermitIssuer {
     }
     report.parts().forEach(part -> count(part.job(), part.keeps()));
     contactAtMs.put(report.shard(), loop.nowMs());
+    order.follow(before, report, reports.values());
   }
 
   private void count(JobRef job, int more) {
@@ -151,7 +170,7 @@ public final class JobPermitIssuer {
   private void lineUp(JobPermitReport report) {
     Set<JobRef> wanted = new HashSet<>();
     for (JobPermitReport.Part part : report.parts()) {
-      if (part.wants() > part.keeps()) {
+      if (part.next() == null && part.wants() > part.keeps()) {
         wanted.add(part.job());
         lines.computeIfAbsent(part.job(), _ -> new LinkedHashMap<>()).put(report.shard(), part);
       }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param importedJobId the id that users know its job by, if {@code jobId} is not that
  * @param met the waits that were over when it was sent, and count only after a restore
  * @param openDigest its digest before its secrets were sealed, which no new key changes
+ * @param sentWith null unless it must start in order, and its request has others of its job
  */
 public record NewTask(
     int lane,
@@ -39,7 +40,8 @@ public record NewTask(
     @Since(6) @Nullable List<JobRef> inputs,
     @Since(6) @Nullable Long importedJobId,
     @Since(6) @Nullable List<Dependency> met,
-    @Since(6) @Nullable Long openDigest) {
+    @Since(6) @Nullable Long openDigest,
+    @Since(7) @Nullable SentTogether sentWith) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 
@@ -83,7 +85,26 @@ public record NewTask(
             inputs,
             importedJobId,
             met,
-            digest());
+            digest(),
+            sentWith);
+  }
+
+  public NewTask among(SentTogether others) {
+    return new NewTask(
+        lane,
+        origin,
+        spec,
+        jobId,
+        tasksKnown,
+        after,
+        waitsAreOver,
+        refusalIfNew,
+        control,
+        inputs,
+        importedJobId,
+        met,
+        openDigest,
+        others);
   }
 
   /** Null unless it is of a job that has a record. */

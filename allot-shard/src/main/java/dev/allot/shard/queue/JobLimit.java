@@ -2,13 +2,17 @@ package dev.allot.shard.queue;
 
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
+import dev.allot.task.TaskRef;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /**
  * A shard's part of a job that may run only so many tasks at once. It has no more tasks with
  * workers than it has permits, and a new owner begins with none to spare.
+ *
+ * <p>Tasks that have items get a permit each, in order. Others pass their permits on.
  */
 public final class JobLimit {
   /** After this long a shard gives each permit back as it comes free, so that others get a turn. */
@@ -25,37 +29,68 @@ public final class JobLimit {
   public int inUse;
 
   private final Predicate<TaskQueue> placeable;
+  private final ItemTurns turns = new ItemTurns();
+  private final boolean mayStay;
+  private boolean inOrder = true;
   private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
 
-  JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable) {
+  JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable, boolean mayStay) {
     this.placeable = placeable;
     this.job = job;
     this.home = home;
+    this.mayStay = mayStay;
   }
 
-  public int spare() {
+  int spare() {
     return Math.max(0, permits - inUse);
+  }
+
+  /** How many tasks of this queue have a permit. */
+  public int spareFor(TaskQueue queue) {
+    return inOrder ? Math.min(spare(), turns.mayStart(queue)) : spare();
+  }
+
+  /** The issuer hears nothing of a parked queue, and would let later items pass it. */
+  boolean staysInMemory() {
+    return inOrder && mayStay;
+  }
+
+  /** Call it when a task that was never claimed leaves its queue. */
+  void left(TaskRef task) {
+    turns.left(task);
   }
 
   /** Stops counting on the permits that it has no use for, or no turn. */
   void trim(long nowMs) {
-    permits = Math.min(permits, nowMs < turnEndsAtMs ? wanted() : inUse);
+    int most = inOrder ? hadTurns() : nowMs < turnEndsAtMs ? wanted() : inUse;
+    permits = Math.min(permits, most);
   }
 
   /** Takes the answer to a report, which covers those that the report kept. */
   void granted(int more, long nowMs) {
-    if (more > 0) {
-      permits = Math.max(permits, inUse) + more;
-      turnEndsAtMs = nowMs + TURN_MS;
-    }
+    permits = Math.max(permits, inUse) + more;
+    turnEndsAtMs = nowMs + TURN_MS;
+    turns.granted(more);
   }
 
-  JobPermitReport.Part report() {
-    return new JobPermitReport.Part(job, limit(), Math.max(permits, inUse), wanted());
+  JobPermitReport.Part report(int level) {
+    int keeps = Math.max(permits, inUse);
+    List<JobPermitReport.Turn> next =
+        level >= 7 ? turns.ask(queues, this::open, hadTurns() - keeps, limit()) : null;
+    inOrder = next != null;
+    return new JobPermitReport.Part(job, limit(), keeps, Math.max(keeps, wanted()), next);
+  }
+
+  private int hadTurns() {
+    return inUse + turns.keep(queues, this::open);
   }
 
   /** A task that no peer can take would only keep its permit from the job's other shards. */
+  private boolean open(TaskQueue queue) {
+    return queue.open() && placeable.test(queue);
+  }
+
   private int wanted() {
     long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
     return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
@@ -63,7 +98,7 @@ public final class JobLimit {
 
   private int limit() {
     return queues.stream()
-        .filter(queue -> queue.ready() > 0)
+        .filter(queue -> queue.open() && queue.waiting() > 0)
         .mapToInt(queue -> queue.key().maxRunning())
         .min()
         .orElse(0);

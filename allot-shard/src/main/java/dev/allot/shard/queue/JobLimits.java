@@ -1,9 +1,14 @@
 package dev.allot.shard.queue;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.model.NewTask;
+import dev.allot.shard.model.SentTogether;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
@@ -11,8 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +31,13 @@ public final class JobLimits {
 
   private static final int SHAPES_REMEMBERED = 1_000;
 
+  /** So many limited jobs stay in memory, and are sure to keep their order. */
+  static final int MOST_IN_ORDER = 1_000;
+
   private final int shard;
   private final long term;
   private final LongSupplier era;
+  private final IntSupplier level;
   private final ShardBatch batch;
   private final Loop loop;
   private final Map<Integer, Issuer> issuers = new TreeMap<>();
@@ -40,10 +51,12 @@ public final class JobLimits {
     void send(int home, JobPermitReport report, Consumer<@Nullable List<Integer>> onAnswer);
   }
 
-  public JobLimits(int shard, long term, LongSupplier era, ShardBatch batch, Loop loop) {
+  public JobLimits(
+      int shard, long term, LongSupplier era, IntSupplier level, ShardBatch batch, Loop loop) {
     this.shard = shard;
     this.term = term;
     this.era = era;
+    this.level = level;
     this.batch = batch;
     this.loop = loop;
   }
@@ -82,16 +95,32 @@ public final class JobLimits {
 
   public void add(TaskQueue queue, Lane lane) {
     if (queue.key().maxRunning() > 0) {
-      // The tasks of a dead lane are only there to be cancelled.
-      int home = lane.leaf() ? lane.shards().getFirst() : shard;
+      int home = homeOf(lane);
+      int open = issuers.values().stream().mapToInt(issuer -> issuer.limits.size()).sum();
       JobLimit limit =
           issuer(home)
               .limits
               .computeIfAbsent(
                   JobRef.named(lane, queue.key().job()),
-                  job -> new JobLimit(job, home, this::placeable));
+                  job -> new JobLimit(job, home, this::placeable, open < MOST_IN_ORDER));
       limit.queues.add(queue);
       queue.limit = limit;
+    }
+  }
+
+  /** The tasks of a dead lane are only there to be cancelled. */
+  private int homeOf(Lane lane) {
+    return lane.leaf() ? lane.shards().getFirst() : shard;
+  }
+
+  /** Call it for each task that was sent to the right shard, whatever its answer. */
+  public void arrived(NewTask task, Lane lane) {
+    Long item = task.sentWith() == null ? null : SentTogether.itemInOrder(task.spec());
+    if (item != null) {
+      Issuer issuer = issuer(homeOf(lane));
+      JobRef job = JobRef.named(lane, requireNonNullElse(task.spec().job().name(), ""));
+      issuer.arrivals.add(job, requireNonNull(task.sentWith()), task.origin(), item, loop.nowMs());
+      issuer.reportSoon();
     }
   }
 
@@ -113,6 +142,9 @@ public final class JobLimits {
   public void tick() {
     for (Issuer issuer : issuers.values()) {
       issuer.limits.values().stream().filter(limit -> limit.spare() > 0).forEach(this::changed);
+      if (issuer.arrivals.expire(loop.nowMs())) {
+        issuer.reportSoon();
+      }
       boolean again = issuer.failed || issuer.wantsMore();
       if (again && loop.nowMs() - issuer.toldAtMs >= ASK_AGAIN_MS) {
         reportTo(issuer.home);
@@ -128,8 +160,10 @@ public final class JobLimits {
   private final class Issuer {
     final int home;
     final Map<JobRef, JobLimit> limits = new LinkedHashMap<>();
+    final RecentArrivals arrivals = new RecentArrivals();
 
     List<JobPermitReport.Part> told = List.of();
+    @Nullable List<JobPermitReport.Arrival> toldArrivals;
     long toldAtMs;
     boolean first = true;
     boolean busy;
@@ -154,20 +188,23 @@ public final class JobLimits {
     private void report() {
       List<JobPermitReport.Part> parts = new ArrayList<>();
       for (JobLimit limit : limits.values()) {
-        JobPermitReport.Part part = limit.report();
-        if (part.wants() > 0) {
+        JobPermitReport.Part part = limit.report(level.getAsInt());
+        if (part.wants() > 0 || (part.next() != null && !part.next().isEmpty())) {
           parts.add(part);
         }
       }
-      boolean news = !parts.equals(told);
+      List<JobPermitReport.Arrival> arrived = arrivals.report();
+      boolean news = !parts.equals(told) || !Objects.equals(arrived, toldArrivals);
       if (failed || !(news || mustRepeat)) {
         busy = false;
         return;
       }
       mustRepeat = false;
       told = parts;
+      toldArrivals = arrived;
       toldAtMs = loop.nowMs();
-      JobPermitReport report = new JobPermitReport(shard, term, ++reports, parts, era.getAsLong());
+      JobPermitReport report =
+          new JobPermitReport(shard, term, ++reports, parts, era.getAsLong(), arrived);
       Runnable send =
           () -> post.send(home, report, more -> batch.guarded(() -> answered(parts, more)));
       // Until the end of a task is committed, a new owner could take it to be running. Nor is an

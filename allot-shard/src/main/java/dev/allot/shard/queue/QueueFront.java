@@ -76,6 +76,15 @@ final class QueueFront {
     return cached.getFirst();
   }
 
+  List<OpenTask> firstFew(int most) {
+    if (cached.size() < most && cachedUpTo < tail && hasRoom()) {
+      do {
+        load();
+      } while (cached.isEmpty() && cachedUpTo < tail);
+    }
+    return cached.stream().limit(most).toList();
+  }
+
   OpenTask removeFirst() {
     OpenTask first = first();
     cached.removeFirst();

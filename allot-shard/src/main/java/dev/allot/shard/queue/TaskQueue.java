@@ -165,15 +165,19 @@ public final class TaskQueue {
 
   /** How many of its tasks could start now, given slots. */
   public long startableTasks() {
-    return limit == null ? ready() : Math.min(ready(), limit.spare());
+    return limit == null ? ready() : Math.min(ready(), limit.spareFor(this));
   }
 
   /** How many could, but for their job's limit. */
   public long ready() {
-    boolean mayStart = (gate.decided() ? gate.open() : !awaitsJobs()) && !held() && !early();
     long due =
         items == null ? waiting() - pausing.size() : (long) items.readyTasks() + returned.size();
-    return holds == 0 && mayStart && due > 0 && pausing.size() < MAX_PAUSING ? due : 0;
+    return holds == 0 && open() && due > 0 && pausing.size() < MAX_PAUSING ? due : 0;
+  }
+
+  /** Whether it waits for no other job, no user and no time. */
+  boolean open() {
+    return (gate.decided() ? gate.open() : !awaitsJobs()) && !held() && !early();
   }
 
   public boolean awaitsJobs() {
@@ -239,6 +243,13 @@ public final class TaskQueue {
     return batch.unlessLost(this::next);
   }
 
+  /** At most so many of the next tasks that were never claimed. It reads few rows for them. */
+  List<OpenTask> firstUnclaimed(int most) {
+    return skipping
+        ? List.of()
+        : requireNonNullElse(batch.unlessLost(() -> front.firstFew(most)), List.of());
+  }
+
   public FailingPeers failingPeers() {
     failing = failing == null ? new FailingPeers() : failing;
     return failing;
@@ -263,6 +274,7 @@ public final class TaskQueue {
         && holds == 0
         && !cancelling
         && front.appended()
+        && (limit == null || !limit.staysInMemory())
         && !mustAskForItems();
   }
 
@@ -327,10 +339,16 @@ public final class TaskQueue {
   /** Stops counting the bytes of a task that was never claimed. Format 1 did not count them in. */
   public void leave(OpenTask task) {
     waitingBytes = Math.max(0, waitingBytes - task.row().length);
+    if (limit != null) {
+      limit.left(task.ref());
+    }
   }
 
   /** Forgets a task that was cancelled in its place. */
   public void drop(TaskRef task) {
+    if (limit != null) {
+      limit.left(task);
+    }
     if (items == null) {
       front.drop(task);
     } else {

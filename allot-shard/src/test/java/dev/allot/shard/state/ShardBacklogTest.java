@@ -245,6 +245,7 @@ class ShardBacklogTest {
         null,
         null,
         null,
+        null,
         null);
   }
 

@@ -1,0 +1,146 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Job;
+import dev.allot.api.Submission;
+import dev.allot.api.Task;
+import dev.allot.api.TaskBatch;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A limited job starts in the order of its items, though they lie on several shards. */
+class ItemOrderStoriesTest {
+  private final Stage stage = new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(8, 8));
+
+  @ParameterizedTest
+  @CsvSource({"1, 10, 1000", "1, 1200, 10", "3, 60, 1000", "20, 1000, 500"})
+  void eachRoundRunsTheNextItemsAndLosesLittleTime(int limit, int tasks, long sleepMs) {
+    long sentAtMs = stage.world.nowMs();
+    stage.submit(array(tasks, task -> task.maxRunning(limit).sleepMs(sleepMs)));
+    int rounds = Math.ceilDiv(tasks, limit);
+    stage.world.runForMs(rounds * (sleepMs + 25) + 100);
+
+    assertThat(stage.jobs("j")).map(Job::succeeded).containsExactly((long) tasks);
+    assertThat(started()).map(item -> (item - 1) / limit).isSorted();
+    assertThat(stage.runs(_ -> true).getFirst().fromMs()).isLessThan(sentAtMs + 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void noItemPassesOneWhoseShardIsSlowToStoreIt(int place) {
+    int shard = requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards().get(place);
+    Machine owner = stage.replicas(shard).getFirst().machine();
+    owner.pause();
+    stage.world.afterMs(900, owner::resume);
+    SimulatedHost door = stage.replicas(shard).getLast();
+    List<TaskRequest> tasks = array(30, task -> task);
+    stage.<List<Submission>>call(
+        door, (api, reply) -> api.submit(TaskBatch.of(tasks), null, reply));
+    stage.world.runForMs(10_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  @Test
+  void theOrderHoldsThoughShardsHearOfAnotherJobsEndAtDifferentTimes() {
+    stage.submit(List.of(TaskRequest.builder("b").job("first").sleepMs(3_000L).build()));
+    stage.submit(array(30, task -> task.after(List.of("first"))));
+    stage.world.runForMs(15_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  @Test
+  void theOrderHoldsThoughTheShardsClocksReachItsBeginTimeAtDifferentTimes() {
+    stage.world.machines().forEach(machine -> machine.moveWallClockMs(150L * machine.index()));
+    long beginAtMs = World.START_WALL_MICROS / 1000 + stage.world.nowMs() + 5_000;
+    stage.submit(array(30, task -> task.beginAtMs(beginAtMs)));
+    stage.world.runForMs(15_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  @Test
+  void aRetryGoesBeforeTheNextItem() {
+    stage.submit(array(6, task -> task.sleepMs(null).command(List.of("false")).retries(2)));
+    stage.world.runForMs(30_000);
+
+    assertThat(started()).hasSize(18).isSorted();
+  }
+
+  @Test
+  void itemsThatAreCancelledOrFitNoPeerArePassed() {
+    stage.submit(List.of(item(0).needs(List.of("gpu")).build()));
+    List<String> ids = stage.submit(array(8, task -> task.sleepMs(1_000L)));
+    stage.<Task>call((api, reply) -> api.cancel(ids.get(1), reply));
+    stage.<Task>call((api, reply) -> api.cancel(ids.get(4), reply));
+    stage.world.runForMs(8_000);
+
+    assertThat(started()).containsExactly(1L, 3L, 4L, 6L, 7L, 8L);
+  }
+
+  @Test
+  @Tag("sweep")
+  void theOrderHoldsInALaneThatHasTooManyJobsToKeepInMemory() {
+    stage.submit(List.of(TaskRequest.builder("b").job("first").sleepMs(20_000L).build()));
+    stage.submit(array(30, task -> task.after(List.of("first"))));
+    for (int part = 0; part < 8; part++) {
+      stage.submit(
+          IntStream.range(1_000 * part, 1_000 * (part + 1))
+              .mapToObj(job -> TaskRequest.builder("a").job("other" + job).sleepMs(500L).build())
+              .toList());
+    }
+    stage.world.runForMs(150_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  @Test
+  void theOrderHoldsWhileEachOwnerCrashesInTurn() {
+    stage.submit(array(200, task -> task.sleepMs(300L)));
+    for (SimulatedHost host : stage.pool.hosts()) {
+      stage.world.runForMs(7_000);
+      host.machine().crash();
+      stage.world.runForMs(8_000);
+      stage.pool.start(host);
+    }
+    stage.world.runForMs(100_000);
+
+    assertThat(stage.jobs("j")).map(Job::succeeded).containsExactly(200L);
+    assertThat(started()).isSorted();
+  }
+
+  private static TaskRequest.Builder item(int number) {
+    return TaskRequest.builder("a").job("j").key("j:" + number).maxRunning(1).sleepMs(50L);
+  }
+
+  private static List<TaskRequest> array(int tasks, UnaryOperator<TaskRequest.Builder> options) {
+    return IntStream.rangeClosed(1, tasks).mapToObj(i -> options.apply(item(i)).build()).toList();
+  }
+
+  private static List<Long> upTo(int last) {
+    return LongStream.rangeClosed(1, last).boxed().toList();
+  }
+
+  private List<Long> started() {
+    return stage.runs(run -> "j".equals(run.request().job())).stream()
+        .map(run -> requireNonNull(Task.itemOf("j", run.request().key(), null)))
+        .toList();
+  }
+}
