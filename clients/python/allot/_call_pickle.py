@@ -32,6 +32,9 @@ _UNNAMED_GLOBALS_BYTES = 150_000
 _MOST_SHARED_CLASSES = 16
 _CODE = type, FunctionType, _pickler.CACHED
 
+# An executor's initializer, and its arguments.
+SetUp = tuple[Callable[..., object], tuple[Any, ...]]
+
 
 class Head(NamedTuple):
     """The pickle of a function, with its arguments unless it serves several calls."""
@@ -43,6 +46,7 @@ class Head(NamedTuple):
     has_generator: bool
     # A library may note each subclass that is made, so it must see those of one call only.
     needs_new_process: bool
+    has_set_up: bool
 
 
 class PickledCall(NamedTuple):
@@ -54,18 +58,28 @@ class PickledCall(NamedTuple):
         shares_head = self.arguments and self.head is last.head and not self.head.has_generator
         return len(self.arguments) + (0 if shares_head else self.head.pieces.size)
 
+    def may_follow(self, last: "PickledCall") -> bool:
+        """In one process. An initializer runs once there, and sets up only its own pickle."""
+        is_set_up = not self.head.has_set_up or self.head is last.head
+        return is_set_up and not self.head.needs_new_process
 
-def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> Head:
+
+def dumps(
+    bare: tuple[object, object, object], set_up: SetUp | None = None, classes: Sequence[type] = ()
+) -> Head:
     """Its pieces refer to the call's large arrays, so they must be used before those change."""
     generators, arrays = Generators(), SharedArrays()
-    generators.take(call[0])
+    generators.take(bare[0])
+    # In one pickle, the initializer and the function have the same globals.
+    call = *bare, set_up
     (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
     arrays_overlap = arrays.plan()
     if (imported := pickler.imported_objects()) or arrays_overlap:
         pickler = _CallPickler(pieces := Pieces(), generators, arrays)
         pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
-    warn_of_changes(generators)
+    if set_up is None:
+        warn_of_changes(generators)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
         raise pickle.PicklingError(
@@ -82,20 +96,23 @@ def dumps(call: tuple[object, object, object], classes: Sequence[type] = ()) -> 
         frozenset(pickler.modules),
         has_generator=bool(generators.snapshots),
         needs_new_process=not packages <= sys.stdlib_module_names,
+        has_set_up=set_up is not None,
     )
 
 
 class RowPickler:
     """Pickles the calls of a `map`. As far as it can, it pickles their function only once."""
 
-    def __init__(self, function: object) -> None:
+    def __init__(self, function: object, set_up: SetUp | None = None) -> None:
         self._function = function
+        self._set_up = set_up
         self._head: Head | None = None
         self._classes: list[type] = []
         self._draws = functools.cache(leads_to_generator)
 
     def dump(self, row: tuple[Any, ...]) -> PickledCall:
-        head = self._head = self._head or _copied(dumps((self._function, (), {}), self._classes))
+        bare: tuple[object, object, object] = self._function, (), {}
+        head = self._head = self._head or _copied(dumps(bare, self._set_up, self._classes))
         if head.has_generator:
             self._head = None
         if _pickler.ATOMS.issuperset(map(type, row)):
@@ -106,7 +123,7 @@ class RowPickler:
             _environment.refuse_copy(pieces)
             return PickledCall(head, b"".join(pieces), frozenset(pickler.modules))
         except _DefinitionError:
-            whole = _copied(dumps((self._function, row, {})))
+            whole = _copied(dumps((self._function, row, {}), self._set_up))
         known = set(map(id, head.definitions))
         new = [kind for kind in whole.definitions if id(kind) not in known]
         if new and len(self._classes) < _MOST_SHARED_CLASSES:

@@ -56,11 +56,28 @@ def _not_loaded(error: Exception) -> _Outcome:
     return _failed("cannot_travel", cause, traceback.format_exc())
 
 
-def _load(call: memoryview, arguments: memoryview) -> tuple[Any, Any, Any, list[type]]:
-    # Or else a chunk's second call would get the classes of its first, as that left them.
-    cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.clear()
-    (function, args, kwargs), definitions, *_ = pickle.loads(call)
-    return function, load_value(arguments, definitions) if arguments else args, kwargs, definitions
+class _Loader:
+    """Each call gets its own copy of the function, unless an initializer has set that up."""
+
+    def __init__(self) -> None:
+        self._kept: Any = None
+        self.failure: _Outcome | None = None
+
+    def load(self, call: memoryview, arguments: memoryview) -> tuple[Any, Any, Any, list[type]]:
+        if not (loaded := self._kept):
+            # Or else a chunk's second call would get the classes of its first, as that left them.
+            cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.clear()
+            loaded = pickle.loads(call)
+        (function, args, kwargs, set_up), definitions, *_ = loaded
+        if set_up and not self._kept:
+            self._kept = loaded
+            try:
+                set_up[0](*set_up[1])
+            except (Exception, SystemExit) as error:
+                cause = f"its initializer raised {error!r}"
+                self.failure = _failed("task_failed", cause, traceback.format_exc())
+        args = load_value(arguments, definitions) if arguments else args
+        return function, args, kwargs, definitions
 
 
 def _call(function: Any, args: Any, kwargs: Any, definitions: list[type]) -> _Outcome:
@@ -149,6 +166,7 @@ class _Cutoff:
 def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome]:
     outcomes: list[_Outcome] = []
     call, size, garbage = items[0], 0, 0
+    loader = _Loader()
     items.reverse()
     while items and not (cutoff and size > _CHUNK_OUTCOME_BYTES):
         if garbage > _GARBAGE_BYTES:
@@ -158,7 +176,7 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome
         garbage += len(call)
         loaded = None
         try:
-            loaded = _load(call, items.pop())
+            loaded = loader.load(call, items.pop())
         except Exception as error:
             failure, value = _not_loaded(error)
         if not items:
@@ -166,7 +184,7 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome
         if cutoff and not cutoff.admits_another(outcomes):
             break
         if loaded:
-            failure, value = _call(*loaded)
+            failure, value = loader.failure or _call(*loaded)
         del loaded
         # The pieces may refer to memory that the next call changes.
         outcomes.append((failure, Pieces([b"".join(value)]) if items else value))

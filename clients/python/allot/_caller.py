@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from allot import _arguments, _call_pickle, _parcel, _preload, _program
-from allot._call_pickle import PickledCall
+from allot._call_pickle import PickledCall, SetUp
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
 from allot._local_modules import own_folders
@@ -76,7 +76,9 @@ class Caller:
         folder: Path | None,
         preload: Sequence[str] = (),
         store: CallStore | None = None,
+        set_up: SetUp | None = None,
     ) -> None:
+        self._set_up = set_up
         self._client = client
         self._folder = folder
         self._preload = preload
@@ -97,10 +99,9 @@ class Caller:
         fields = json.dumps(self._template.to_json())
         self._room = _MAX_TASK_BYTES - len(_program.SOURCE) - len(fields) - _ENVELOPE_BYTES
 
-    @staticmethod
-    def pickle(name: str, call: tuple[object, object, object]) -> PickledCall:
+    def pickle(self, name: str, call: tuple[object, object, object]) -> PickledCall:
         try:
-            return PickledCall(_call_pickle.dumps(call))
+            return PickledCall(_call_pickle.dumps(call, self._set_up))
         except Exception as error:
             raise unpicklable(name, error) from error
 

@@ -12,7 +12,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from allot._call_pickle import PickledCall, RowPickler
+from allot._call_pickle import PickledCall, RowPickler, SetUp
 from allot._caller import ChunkOutcome, Outcome, early_outcomes, unpicklable
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
@@ -59,10 +59,14 @@ class Map:
         self._cancelled = False
 
     def start(
-        self, fn: Callable[..., Any], rows: Iterable[tuple[Any, ...]], timeout: float | None
+        self,
+        fn: Callable[..., Any],
+        rows: Iterable[tuple[Any, ...]],
+        timeout: float | None,
+        set_up: SetUp | None,
     ) -> Iterator[Any]:
         deadline = None if timeout is None else time.monotonic() + timeout
-        pickler = RowPickler(fn)
+        pickler = RowPickler(fn, set_up)
         calls: list[PickledCall] = []
         size, send_at = 0, time.monotonic() + _GATHER_S
 
@@ -204,7 +208,7 @@ def _split(calls: list[PickledCall], most: int) -> Iterator[list[PickledCall]]:
     for call in calls:
         if chunk:
             size += call.size_after(chunk[-1])
-            if len(chunk) == most or size > _CHUNK_BYTES or call.head.needs_new_process:
+            if len(chunk) == most or size > _CHUNK_BYTES or not call.may_follow(chunk[-1]):
                 yield chunk
                 chunk, size = [], 0
         chunk.append(call)

@@ -35,6 +35,7 @@ class Executor(futures.Executor):
     large for a task, unless there is a `shared_folder` for them.
     After a fork, the child's calls form a job of their own.
     The modules in `preload` are imported once for many calls, so they must bear a fork.
+    Each process runs `initializer(*initargs)` before its calls. At most `max_workers` run at once.
 
     A future raises what its call raised. For anything else it raises `AllotError`, whose code is
     "cannot_travel", "too_large", "task_failed", "output_lost" or one of the pool's.
@@ -48,6 +49,9 @@ class Executor(futures.Executor):
         python: str = sys.executable,
         shared_folder: str | os.PathLike[str] | None = None,
         preload: Sequence[str] = (),
+        max_workers: int | None = None,
+        initializer: Callable[..., object] | None = None,
+        initargs: Iterable[Any] = (),
     ) -> None:
         try:
             from allot._caller import Caller
@@ -56,6 +60,15 @@ class Executor(futures.Executor):
         template = TaskRequest(tasks) if isinstance(tasks, str) else tasks
         if taken := [name for name in _SET_BY_EXECUTOR if getattr(template, name) is not None]:
             raise ValueError(f"an Executor's tasks cannot be given {', '.join(taken)}")
+        if max_workers is not None:
+            if max_workers < 1:
+                raise ValueError("max_workers must be greater than 0")
+            if template.max_running not in (None, max_workers):
+                raise ValueError("max_workers and the request's max_running differ; give only one")
+            template = replace(template, max_running=max_workers)
+        if initializer is not None and not callable(initializer):
+            raise TypeError("initializer must be a callable")
+        set_up = None if initializer is None else (initializer, tuple(initargs))
         folder = None if shared_folder is None else Path(shared_folder).resolve(strict=True)
         client = client or Client()
         stores = has_store(client, template.lane)
@@ -70,11 +83,12 @@ class Executor(futures.Executor):
             job = f"{template.job or 'python'}-{secrets.token_hex(6)}"
             request = replace(template, job=job)
             store = CallStore(client, template.lane, job) if stores else None
-            caller = Caller(client, request, python, folder, modules, store)
+            caller = Caller(client, request, python, folder, modules, store, set_up)
             return Tracker(client, template.lane, job, caller)
 
         self._client = client
         self._lane = template.lane
+        self._set_up = set_up
         # These are promises to each call, which the pool can keep only for a task.
         self._may_chunk = not (template.time_limit_ms or template.retries or template.at_most_once)
         # An item's number is that of its task.
@@ -120,7 +134,8 @@ class Executor(futures.Executor):
             from allot._map import Map
 
             rows = zip(*iterables, strict=False)
-            return Map(self._tracker, self._client, self._lane, _name(fn)).start(fn, rows, timeout)
+            chunks_of = Map(self._tracker, self._client, self._lane, _name(fn))
+            return chunks_of.start(fn, rows, timeout, self._set_up)
         if chunksize is not None and chunksize < 1:
             raise ValueError("chunksize must be at least 1")
         if chunksize in (None, 1):

@@ -4,7 +4,7 @@ import os
 import queue
 import sys
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
@@ -34,12 +34,23 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         python: str = sys.executable,
         shared_folder: str | os.PathLike[str] | None = None,
         preload: Sequence[str] = (),
+        max_workers: int | None = None,
+        initializer: Callable[..., object] | None = None,
+        initargs: Iterable[Any] = (),
         **options: Any,
     ) -> None:
         super().__init__(**options)
         self._tasks = TaskRequest(tasks) if isinstance(tasks, str) else tasks
         self._client = client or Client()
-        self._open = partial(Executor, python=python, shared_folder=shared_folder, preload=preload)
+        self._open = partial(
+            Executor,
+            python=python,
+            shared_folder=shared_folder,
+            preload=preload,
+            max_workers=max_workers,
+            initializer=initializer,
+            initargs=tuple(initargs),
+        )
         self._executor: Executor | None = None
         # Several of joblib's `Parallel` can use one backend at once, and may not end each other's.
         self._runs = 0

@@ -13,10 +13,10 @@ from tests.local_pool import PoolTestCase
 HEAD = """
 import concurrent.futures, importlib, multiprocessing, pathlib, sys, textwrap, allot
 
-def new_pool():
+def new_pool(**options):
     if sys.argv[1] == "allot":
-        return allot.Executor("batch")
-    return concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+        return allot.Executor("batch", **options)
+    return concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"), **options)
 
 def call(fn, *args):
     with new_pool() as pool:

@@ -1,0 +1,39 @@
+"""The arguments that an `Executor` shares with the standard library's pools."""
+
+from tests import test_like_a_local_pool as alike
+
+
+class InitializerTest(alike.ScriptTestCase):
+    def test_it_sets_up_globals_and_modules_once_for_each_process(self) -> None:
+        script = """
+            config = own_module("config", "NAMES = []")
+            STATE = {}
+            def set_up(rate):
+                global RATE
+                RATE, STATE["size"] = rate, 2
+                config.NAMES.append("a")
+            def read(_): return RATE, STATE["size"], len(config.NAMES)
+            rows = [*range(200), lambda: 0, *range(200)]
+            with new_pool(initializer=set_up, initargs=[5]) as pool:
+                values = {pool.submit(read, 0).result(), *pool.map(read, range(9), chunksize=4)}
+                print(*values.union(pool.map(read, rows if sys.argv[1] == "allot" else [0])))
+        """
+        self.assert_both_print("(5, 2, 1)", script)
+
+    def test_no_call_runs_after_it_has_raised(self) -> None:
+        script = """
+            with new_pool(initializer=lambda: 1 / 0) as pool:
+                error = pool.submit(abs, 1).exception()
+            print(error.code, "its initializer raised ZeroDivisionError" in str(error))
+        """
+        self.assert_prints("task_failed True", script, "allot")
+
+    def test_no_more_calls_run_at_once_than_max_workers(self) -> None:
+        script = """
+            import time
+            def span(_): return time.monotonic(), time.sleep(0.3) or time.monotonic()
+            with new_pool(max_workers=2) as pool:
+                spans = list(pool.map(span, range(8), chunksize=1))
+            print(max(sum(a <= start < b for a, b in spans) for start, _ in spans) <= 2)
+        """
+        self.assert_prints("True", script, "allot")
