@@ -951,6 +951,7 @@ paths:
           in: query
           description: The `next` of the last page. Without it, the call takes a new snapshot.
           schema: {type: string}
+        - {name: files, in: query, description: Also give the `objects` that the page names., schema: {type: boolean}}
       responses:
         "200":
           description: The page.
@@ -958,22 +959,99 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/BackupPage"}
         default: {$ref: "#/components/responses/Failure"}
-  /v1/backup/saved:
+  /v1/backup/leases/{lease}:
+    put:
+      operationId: takeBackupLease
+      summary: Keeps the file store from deleting anything for two minutes.
+      parameters:
+        - {name: lease, in: path, required: true, description: A random UUID., schema: {type: string}}
+      responses:
+        "200":
+          description: It is taken or renewed, unless the store is too slow.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: endBackupLease
+      summary: Ends that early.
+      parameters:
+        - {name: lease, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It has ended.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/objects:
+    get:
+      operationId: backupObject
+      summary: An object that a backup names. Output that the store lacks is read from its peer.
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its bytes. The answer is 404 if there is no sound copy.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putBackupObject
+      summary: Puts it back, whatever its lane's quota.
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - {name: pool, in: query, required: true, description: That of the backup's head., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: It is stored.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/objects/missing:
     post:
-      operationId: backupSaved
-      summary: Says that a backup is safe on a disk, so that the pool may give up the files of the one before.
+      operationId: missingBackupObjects
+      summary: Says which objects the file store lacks. It takes an empty store, and answers 409 if the peer has none, or a third pool's.
       requestBody:
         required: true
         content:
           application/json:
             schema:
               type: object
-              required: [file_hold]
+              required: [pool, digests]
               properties:
-                file_hold: {type: string, description: That of the head which the backup keeps.}
+                pool: {type: string, description: That of the backup's head.}
+                digests: {type: object, maxProperties: 100, additionalProperties: {type: string}, description: The SHA-256 of each object by its key.}
       responses:
         "200":
-          description: It is noted, unless a backup has been saved since that head was read.
+          description: Their keys.
+          content:
+            application/json:
+              schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/saved:
+    post:
+      operationId: backupSaved
+      summary: Says that a backup is safe on a disk, so that the pool may give up the files that it keeps for one of 0.8.0.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                with_files: {type: boolean, description: The backup holds its objects. Otherwise the call does nothing.}
+                file_hold: {type: string, description: For peers of 0.8.0.}
+      responses:
+        "200":
+          description: It is noted.
           content:
             application/json:
               schema: {type: object}
@@ -1767,13 +1845,21 @@ components:
         taken_at_ms: {type: integer}
         state: {type: string, contentEncoding: base64}
         audit_mark: {type: string, description: It changes whenever audit entries leave the state for shard 0.}
-        file_hold: {type: string, description: Names the files that the pool keeps for the backup that was read last.}
+        file_hold: {type: string, description: Given only by peers of 0.8.0.}
+        has_file_store: {type: boolean}
     BackupPage:
       type: object
       required: [rows]
       properties:
         rows: {type: string, contentEncoding: base64}
         next: {type: string, description: Left out on the last page.}
+        objects: {type: array, items: {$ref: "#/components/schemas/BackupObject"}}
+    BackupObject:
+      type: object
+      required: [key, need]
+      properties:
+        key: {type: string}
+        need: {enum: [required, wanted, optional], description: A backup fails if it cannot get a required one.}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

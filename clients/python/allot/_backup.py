@@ -1,19 +1,28 @@
 """Writes and reads the ZIP archive of `allot backup`. docs/internals/backup.md has its layout."""
 
 import base64
+import functools
 import json
 import os
+import re
 import tempfile
+import threading
+import time
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import IO
 
+from allot import _backup_files
+from allot._backup_files import digest_of, name_of
 from allot._transport import Transport
 from allot.model import AllotError, Json
 
 _MANIFEST = "manifest.json"
+_OBJECTS = "objects.txt"
+_NAME_IN_FOLDER = re.compile(r"([0-9]{1,18})-.*\.backup")
 _LENGTH_BYTES = 4
 _SUM_BYTES = 4
 _MOST_PAGE_BYTES = 16 << 20
@@ -21,38 +30,98 @@ _FINISHED = 2**31 - 1
 _TRIES_PER_SHARD = 10
 
 
-def save(transport: Transport, path: Path) -> None:
+def save(transport: Transport, path: Path, files: bool) -> None:
     path = path.resolve()
-    if path.exists() and not path.is_file():
-        raise ValueError(f"{path} is not a plain file")
+    folder = _Folder(path) if path.is_dir() else None
+    if folder:
+        number = max(_backups_in(path), default=(0, path))[0] + 1
+        path /= f"{number:06}-{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}.backup"
+    elif path.exists() and not path.is_file():
+        raise ValueError(f"{path} is not a plain file or a folder")
+    with _synced(path) as file:
+        head = _write(transport, file, folder, files)
+    _confirm(transport, head, files)
+
+
+def _backups_in(folder: Path) -> list[tuple[int, Path]]:
+    named = ((_NAME_IN_FOLDER.fullmatch(path.name), path) for path in folder.iterdir())
+    return [(int(name[1]), path) for name, path in named if name]
+
+
+@contextmanager
+def _synced(path: Path) -> Iterator[IO[bytes]]:
+    """The file appears once it is whole."""
     descriptor, partial = tempfile.mkstemp(".partial", f"{path.name}.", path.parent)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            head = _write(transport, file)
+            yield file
             file.flush()
             os.fsync(descriptor)
         Path(partial).replace(path)
     finally:
         Path(partial).unlink(missing_ok=True)
-    folder = os.open(path.parent, os.O_RDONLY)
+    _sync(path.parent)
+
+
+def _sync(path: Path) -> None:
+    folder = os.open(path, os.O_RDONLY)
     try:
         os.fsync(folder)
     finally:
         os.close(folder)
-    _confirm(transport, head)
 
 
-def _confirm(transport: Transport, head: Json) -> None:
-    """Only now may the pool give up the files of the backup before."""
+class _Folder:
+    """The objects that the backups in one folder share."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+
+    def get(self, digest: str) -> bytes | None:
+        path = self._root / name_of(digest)
+        data = path.read_bytes() if path.exists() else b""
+        return data if digest_of(data) == digest else None
+
+    def put(self, digest: str, data: bytes) -> None:
+        path = self._root / name_of(digest)
+        for folder in path.parents[1], path.parent:
+            if not folder.is_dir():
+                folder.mkdir(0o700, exist_ok=True)
+                _sync(folder.parent)
+        if self.get(digest) is None:
+            with _synced(path) as file:
+                file.write(data)
+
+
+class _Archive:
+    def __init__(self, archive: zipfile.ZipFile) -> None:
+        self._archive = archive
+        self._written: set[str] = set()
+        self._lock = threading.Lock()
+
+    def get(self, digest: str) -> bytes | None:
+        return None
+
+    def put(self, digest: str, data: bytes) -> None:
+        with self._lock:
+            if digest not in self._written:
+                self._written.add(digest)
+                self._archive.writestr(name_of(digest), data)
+
+
+def _confirm(transport: Transport, head: Json, files: bool) -> None:
+    """Only now may the pool give up the files that it keeps for a backup of 0.8.0."""
     try:
         if hold := head.get("file_hold"):
             transport.call("POST", "/v1/backup/saved", {"file_hold": hold}, harmless_if_late=True)
+        elif files and head.get("has_file_store"):
+            _backup_files.try_once(transport, "POST", "/v1/backup/saved", {"with_files": True})
     except AllotError as e:
         message = f"the backup is whole, but the pool has not heard that: {e.message}"
         raise AllotError(e.code, message) from e
 
 
-def _write(transport: Transport, file: IO[bytes]) -> Json:
+def _write(transport: Transport, file: IO[bytes], folder: _Folder | None, files: bool) -> Json:
     head = _head(transport)
     pool = head["pool"]
 
@@ -62,11 +131,32 @@ def _write(transport: Transport, file: IO[bytes]) -> Json:
         before, head = head, _head(transport, pool)
         return before.get("audit_mark") == head.get("audit_mark")
 
-    with zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
-        parts = [_save_shard(transport, pool, n, archive) for n in range(1, head["shards"])]
+    def read(target: str) -> Json:
+        if files:
+            return objects.page(target)
+        return transport.call("GET", target, harmless_if_late=True)
+
+    with (
+        zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
+        _backup_files.lease(transport) if files and head.get("has_file_store") else nullcontext(),
+    ):
+        objects = _backup_files.Saver(transport, folder or _Archive(archive))
+        parts = [_save_shard(read, pool, n, archive) for n in range(1, head["shards"])]
         head = _head(transport, pool)
-        parts.insert(0, _save_shard(transport, pool, 0, archive, nothing_moved))
-        archive.writestr(_MANIFEST, json.dumps({"head": head, "shards": parts}))
+        parts.insert(0, _save_shard(read, pool, 0, archive, nothing_moved))
+        if objects.any_unnamed and head.keys() & {"file_hold", "has_file_store"}:
+            raise AllotError(
+                "invalid",
+                "a peer of 0.8.0 cannot give a backup its files;"
+                " give only the URLs of upgraded peers, or files=False",
+            )
+        place = "none"
+        if files and not objects.any_unnamed:
+            objects.copy_all()
+            place = "folder" if folder else "inside"
+            lines = (f"{digest} {key}\n" for key, digest in sorted(objects.digests.items()))
+            archive.writestr(_OBJECTS, "".join(lines))
+        archive.writestr(_MANIFEST, json.dumps({"head": head, "shards": parts, "files": place}))
     return head
 
 
@@ -90,7 +180,7 @@ def _is_sound(part: bytes) -> bool:
 
 
 def _save_shard(
-    transport: Transport,
+    read: Callable[[str], Json],
     pool: str,
     shard: int,
     archive: zipfile.ZipFile,
@@ -100,7 +190,7 @@ def _save_shard(
         entry, pages = f"shard-{shard}.{attempt}", 0
         try:
             with archive.open(entry, "w", force_zip64=True) as out:
-                for rows in _pages(transport, f"/v1/backup/{pool}/shards/{shard}"):
+                for rows in _pages(read, f"/v1/backup/{pool}/shards/{shard}"):
                     out.write(len(rows).to_bytes(_LENGTH_BYTES, "big") + rows)
                     pages += 1
             if fit_to_keep():
@@ -111,15 +201,19 @@ def _save_shard(
     raise AllotError("unavailable", "the pool's configuration changes too fast to be saved")
 
 
-def _pages(transport: Transport, path: str) -> Iterator[bytes]:
+def _pages(read: Callable[[str], Json], path: str) -> Iterator[bytes]:
     target: str | None = path
     while target:
-        page = transport.call("GET", target, harmless_if_late=True)
+        page = read(target)
         yield _received(page["rows"])
         target = f"{path}?after={page['next']}" if "next" in page else None
 
 
-def restore(transport: Transport, path: Path, shards: Sequence[int] | None) -> bool:
+def restore(transport: Transport, path: Path, shards: Sequence[int] | None, files: bool) -> bool:
+    if path.is_dir():
+        if not (found := _backups_in(path)):
+            raise ValueError(f"the folder {path} has no backup")
+        _, path = max(found)
     with path.open("rb") as file:
         archive, manifest = _checked(file, path)
         begin = {"state": manifest["head"]["state"]}
@@ -128,6 +222,10 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None) -> b
             begun = transport.call("POST", "/v1/restore", begin)
         else:
             begun = transport.call("POST", "/v1/refill", begin | {"shards": list(shards)})
+        head, digests = manifest["head"], _digests(archive, manifest)
+        if files and digests is not None and (digests or head.get("has_file_store")):
+            read = functools.partial(_object, archive, manifest, path)
+            _backup_files.restore(transport, head["pool"], digests, read)
         target = f"/v1/restore/{begun['backup']}"
         needed = False
         refusals = []
@@ -162,9 +260,30 @@ def _checked(file: IO[bytes], path: Path) -> tuple[zipfile.ZipFile, Json]:
                 sound = all(_is_sound(_next_page(pages)) for _ in range(part["pages"]))
                 if not sound or pages.read(1):
                     raise ValueError(f"a page of {part['entry']} does not match its checksum")
+        for digest in set((_digests(archive, manifest) or {}).values()):
+            _object(archive, manifest, path, digest)
     except (zipfile.BadZipFile, zlib.error, EOFError, LookupError, RuntimeError, ValueError) as e:
         raise ValueError(f"{path} is cut short or damaged, or is no backup: {e}") from e
     return archive, manifest
+
+
+def _digests(archive: zipfile.ZipFile, manifest: Json) -> dict[str, str] | None:
+    """Of its objects, by key. None if it was made without them."""
+    if manifest.get("files", "none") == "none":
+        return None
+    return {
+        key: digest for digest, key in map(str.split, archive.read(_OBJECTS).decode().splitlines())
+    }
+
+
+def _object(archive: zipfile.ZipFile, manifest: Json, path: Path, digest: str) -> bytes:
+    if manifest["files"] == "folder":
+        data = _Folder(path.resolve().parent).get(digest)
+    else:
+        data = archive.read(name_of(digest))
+    if data is None or digest_of(data) != digest:
+        raise ValueError(f"{name_of(digest)} is missing or damaged")
+    return data
 
 
 def _next_page(pages: IO[bytes]) -> bytes:

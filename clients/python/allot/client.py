@@ -471,17 +471,27 @@ class Client:
                 return
             query["after"] = page["next"]
 
-    def backup(self, path: str | os.PathLike[str]) -> None:
-        """Saves all that the pool has accepted. The file appears once it is whole."""
-        _backup.save(self._transport, Path(path))
+    def backup(self, path: str | os.PathLike[str], *, files: bool = True) -> None:
+        """Saves all that the pool has accepted, with tasks' files and long output.
 
-    def restore(self, path: str | os.PathLike[str], shards: Sequence[int] | None = None) -> bool:
+        The file appears once it is whole. A folder gains a backup, and only the objects that it
+        lacks. With `files=False` it needs no file store.
+        """
+        _backup.save(self._transport, Path(path), files)
+
+    def restore(
+        self,
+        path: str | os.PathLike[str],
+        shards: Sequence[int] | None = None,
+        *,
+        files: bool = True,
+    ) -> bool:
         """Founds a pool from a backup, with the operator's token, or refills destroyed shards.
 
         It raises `ValueError`, and changes nothing, if the file is cut short or damaged.
         It returns False, and changes nothing, if an earlier call has put this backup in place.
         """
-        return _backup.restore(self._transport, Path(path), shards)
+        return _backup.restore(self._transport, Path(path), shards, files)
 
     def ledger(self) -> Json:
         return self._get("/v1/ledger")

@@ -40,7 +40,7 @@ class BackupTest(PoolTestCase):
             mock.patch.object(Transport, "call", side_effect=answers) as call,
             self.assertRaisesRegex(AllotError, "it has rows. The other shards were filled"),
         ):
-            self.client.restore(file, [0, 1])
+            self.client.restore(file, [0, 1], files=False)
 
         self.assertEqual(call.call_args.args[1], "/v1/restore/b/finish")
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param pool the pool's id
  * @param state the lanes, tokens and cordons, which only a peer can read
  * @param auditMark it changes whenever audit entries leave the state for shard 0
- * @param fileHold names the files that the pool keeps for the backup that was read last, if any
+ * @param fileHold given only by peers of 0.8.0, which keep a backup's files in the pool's store
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record BackupHead(
@@ -17,4 +17,5 @@ public record BackupHead(
     long takenAtMs,
     byte[] state,
     @Nullable String auditMark,
-    @Nullable String fileHold) {}
+    @Nullable String fileHold,
+    @Nullable Boolean hasFileStore) {}

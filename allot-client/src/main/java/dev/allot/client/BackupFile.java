@@ -1,36 +1,73 @@
 package dev.allot.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupHead;
+import dev.allot.files.FileSets;
+import dev.allot.files.Parallel;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup that has been checked from end to end. It is a ZIP archive with a manifest and an entry
- * for each shard, in which each page follows its length.
+ * for each shard, in which each page follows its length. Its objects are in it, or beside it in a
+ * folder.
  */
 public final class BackupFile implements Closeable {
   static final String MANIFEST = "manifest.json";
+
+  /** Has a line for each object, with its digest, a blank and its key. */
+  static final String OBJECTS = "objects.txt";
+
+  /** That of a backup in a folder. The number orders them, whatever the clocks were. */
+  private static final Pattern NAME = Pattern.compile("([0-9]{1,18})-.*\\.backup");
 
   /** No request could carry a longer one, so a longer length is damage. */
   private static final int MOST_PAGE_BYTES = 16 << 20;
 
   private final ZipFile zip;
   private final Manifest manifest;
+  private final ObjectFolder beside;
+
+  /** By key. */
+  private final Map<String, String> digests = new LinkedHashMap<>();
 
   /** The shards are in order. Entries that it does not name are tries that were given up. */
-  record Manifest(BackupHead head, List<Part> shards) {}
+  record Manifest(BackupHead head, List<Part> shards, @Nullable Place files) {}
+
+  /**
+   * Where its files and long output are. A backup of 0.8.0 or before has none, and says nothing.
+   */
+  enum Place {
+    INSIDE,
+    FOLDER,
+    NONE
+  }
 
   record Part(String entry, int pages) {}
 
@@ -39,9 +76,10 @@ public final class BackupFile implements Closeable {
     int take(byte[] page);
   }
 
-  private BackupFile(ZipFile zip) throws IOException {
+  private BackupFile(ZipFile zip, Path folder) throws IOException {
+    beside = new ObjectFolder(folder);
     this.zip = zip;
-    manifest = PeerReply.JSON.readValue(readManifest(), Manifest.class);
+    manifest = PeerReply.JSON.readValue(readWhole(MANIFEST), Manifest.class);
     if (manifest.head() == null
         || manifest.shards() == null
         || manifest.shards().size() != manifest.head().shards()) {
@@ -52,6 +90,13 @@ public final class BackupFile implements Closeable {
     }
     for (Part part : manifest.shards()) {
       checkPages(part);
+    }
+    if (holdsFiles()) {
+      new String(readWhole(OBJECTS), UTF_8)
+          .lines()
+          .map(line -> line.split(" ", 2))
+          .forEach(words -> digests.put(words[1], words[0]));
+      Parallel.forEach(List.copyOf(digests.keySet()), this::object);
     }
   }
 
@@ -68,8 +113,13 @@ public final class BackupFile implements Closeable {
     }
   }
 
-  /** Reads all of it, and throws if it is cut short or damaged. */
+  /** Reads all of it, and throws if it is cut short or damaged. A folder stands for its newest. */
   public static BackupFile open(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      return open(
+          newestIn(file)
+              .orElseThrow(() -> new IOException("the folder " + file + " has no backup")));
+    }
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IOException(
           file + " is not a plain file; a backup is read twice, so save it first");
@@ -77,7 +127,7 @@ public final class BackupFile implements Closeable {
     try {
       ZipFile zip = new ZipFile(file.toFile());
       try {
-        return new BackupFile(zip);
+        return new BackupFile(zip, requireNonNull(file.toRealPath().getParent()));
       } catch (IOException e) {
         zip.close();
         throw e;
@@ -90,6 +140,50 @@ public final class BackupFile implements Closeable {
 
   public BackupHead head() {
     return manifest.head();
+  }
+
+  /** False if it was made without the files and long output that it names. */
+  public boolean holdsFiles() {
+    return manifest.files() != null && manifest.files() != Place.NONE;
+  }
+
+  /** The digest of each of its objects, by key. */
+  public Map<String, String> objects() {
+    return Collections.unmodifiableMap(digests);
+  }
+
+  byte[] object(String key) throws IOException {
+    String digest = requireNonNull(digests.get(key));
+    String name = ObjectFolder.nameOf(digest);
+    byte[] bytes = manifest.files() == Place.FOLDER ? beside.get(digest) : readWhole(name);
+    if (bytes == null
+        || (manifest.files() == Place.INSIDE && !FileSets.digest(bytes).equals(digest))) {
+      throw new ZipException(name + ", which holds " + key + ", is missing or damaged");
+    }
+    return bytes;
+  }
+
+  private static Optional<Path> newestIn(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .filter(file -> numberOf(file) >= 0)
+          .max(Comparator.comparingLong(BackupFile::numberOf).thenComparing(Path::toString));
+    }
+  }
+
+  private static long numberOf(Path file) {
+    Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
+    return name.matches() ? Long.parseLong(name.group(1)) : -1;
+  }
+
+  static Path nextIn(Path folder) throws IOException {
+    long number = newestIn(folder).map(BackupFile::numberOf).orElse(0L) + 1;
+    return folder.resolve(
+        String.format(
+            Locale.ROOT,
+            "%06d-%2$tY%2$tm%2$tdT%2$tH%2$tM%2$tSZ.backup",
+            number,
+            ZonedDateTime.now(ZoneOffset.UTC)));
   }
 
   /** Returns the reader's last answer. */
@@ -116,10 +210,10 @@ public final class BackupFile implements Closeable {
     }
   }
 
-  private byte[] readManifest() throws IOException {
-    try (CheckedInputStream in = summing(MANIFEST)) {
+  private byte[] readWhole(String name) throws IOException {
+    try (CheckedInputStream in = summing(name)) {
       byte[] text = in.readAllBytes();
-      requireSum(entry(MANIFEST), in);
+      requireSum(entry(name), in);
       return text;
     }
   }

@@ -1,22 +1,44 @@
 package dev.allot.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupPage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies shards' snapshots into a {@link BackupFile}. */
-record ShardSaver(Failover failover, String pool, ZipOutputStream zip, ExecutorService fetcher) {
+final class ShardSaver {
   private static final int TRIES_PER_SHARD = 10;
+
+  private final Failover failover;
+  private final String pool;
+  private final ZipOutputStream zip;
+  private final ExecutorService fetcher;
+  private final @Nullable ObjectSaver objects;
+
+  /** Whether a page came from a peer of 0.8.0, which cannot say what objects it names. */
+  volatile boolean anyUnnamed;
+
+  /** With no {@code objects}, it does not ask for their names. */
+  ShardSaver(
+      Failover failover,
+      String pool,
+      ZipOutputStream zip,
+      ExecutorService fetcher,
+      @Nullable ObjectSaver objects) {
+    this.failover = failover;
+    this.pool = pool;
+    this.zip = zip;
+    this.fetcher = fetcher;
+    this.objects = objects;
+  }
 
   /** It begins again if the snapshot is lost, or is not fit to keep once it has been read. */
   BackupFile.Part save(int shard, BooleanSupplier fit) throws IOException {
@@ -49,6 +71,9 @@ record ShardSaver(Failover failover, String pool, ZipOutputStream zip, ExecutorS
           after == null ? null : fetcher.submit(() -> fetch(read.with("after", after)));
       zip.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
       zip.write(page.rows());
+      if (objects != null && page.objects() != null) {
+        page.objects().forEach(objects::add);
+      }
       if (next == null) {
         return pages;
       }
@@ -57,10 +82,23 @@ record ShardSaver(Failover failover, String pool, ZipOutputStream zip, ExecutorS
   }
 
   private BackupPage fetch(Call read) {
-    JsonNode page = failover.send(read).body();
-    byte[] rows = Base64.getDecoder().decode(page.path("rows").asText());
-    requireSound(rows);
-    return new BackupPage(rows, page.path("next").textValue());
+    BackupPage page = send(read).as(BackupPage.class);
+    requireSound(page.rows());
+    return page;
+  }
+
+  private PeerReply send(Call read) {
+    if (objects != null && !anyUnnamed) {
+      try {
+        return failover.send(read.with("files", true));
+      } catch (ApiException e) {
+        if (!e.error().message().contains("unknown query parameter")) {
+          throw e;
+        }
+        anyUnnamed = true;
+      }
+    }
+    return failover.send(read);
   }
 
   static void requireSound(byte[] part) {

@@ -137,8 +137,9 @@ class BackupFileTest {
       zip.write(
           PeerReply.JSON.writeValueAsBytes(
               new BackupFile.Manifest(
-                  new BackupHead("pool", shards, 0, state, null, null),
-                  Collections.nCopies(shards, new BackupFile.Part("shard", 1)))));
+                  new BackupHead("pool", shards, 0, state, null, null, null),
+                  Collections.nCopies(shards, new BackupFile.Part("shard", 1)),
+                  null)));
     }
     return bytes.toByteArray();
   }

@@ -1,15 +1,11 @@
 package dev.allot.filestore;
 
-import dev.allot.view.HeldBackups;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one listing of a lane's objects adds up to. Times are by the store's clock. */
@@ -24,18 +20,14 @@ final class LaneCensus {
   /** What counts toward the quota. */
   final long chargedBytes;
 
-  /** Stable peers' copies of output, but for those that only backups keep. */
+  /** Stable peers' copies of output. */
   long outputBytes;
 
   /** Null if the lane has no {@link DoomedList}. */
   @Nullable Long doomedAtMs;
 
-  /** The whole ones, oldest first. */
-  final List<KeyListing> listings = new ArrayList<>();
-
-  final Set<KeyListing> partialListings = new HashSet<>();
-  final List<String> takenBack = new ArrayList<>();
-  boolean sparesAny;
+  /** What only a backup of 0.8.0 kept at the last sweep. */
+  long sparedBytes;
 
   LaneCensus(ObjectStore store, ObjectKeys keys) throws IOException {
     this(store, keys, _ -> true);
@@ -46,12 +38,7 @@ final class LaneCensus {
       throws IOException {
     this.keys = keys;
     whole = addAll(store.pages(keys.all()), goOn);
-    listings.sort(Comparator.comparingLong(KeyListing::atMs));
-    listings.forEach(partialListings::remove);
-    SparedObjects spared = sparesAny ? new SparedObjects(store, keys) : null;
-    long held = Math.clamp(spared == null ? 0 : spared.bytesBesides(takenBack), 0, bytes);
-    outputBytes = Math.max(0, outputBytes - (spared == null ? 0 : spared.outputBytes));
-    chargedBytes = Math.max(0, bytes - held - outputBytes);
+    chargedBytes = Math.max(0, bytes - sparedBytes - outputBytes);
   }
 
   private boolean addAll(ObjectStore.Pages pages, Predicate<ObjectStore.Listed> goOn)
@@ -69,7 +56,10 @@ final class LaneCensus {
 
   private void add(ObjectStore.Listed object) {
     if (object.key().startsWith(keys.backups())) {
-      addOfBackups(object.key());
+      if (object.key().startsWith(keys.spared())) {
+        sparedBytes =
+            requireNonNullElse(Longs.tryParse(object.key().substring(keys.spared().length())), 0L);
+      }
       return;
     }
     newestAtMs = Math.max(newestAtMs, object.writtenAtMs());
@@ -82,29 +72,5 @@ final class LaneCensus {
       bytes += ObjectKeys.nameOf(object.key()).startsWith(FolderStore.DRAFT) ? 0 : object.bytes();
       oldestAtMs = Math.min(oldestAtMs, object.writtenAtMs());
     }
-  }
-
-  private void addOfBackups(String key) {
-    KeyListing listing = KeyListing.of(keys, key);
-    if (listing != null) {
-      (key.equals(listing.end()) ? listings : partialListings).add(listing);
-    } else if (key.startsWith(keys.takenBack())) {
-      takenBack.add(key);
-    }
-    sparesAny |= key.equals(keys.spared());
-  }
-
-  Optional<KeyListing> firstListingAfter(long backup) {
-    return listings.stream().filter(listing -> listing.knew(backup)).findFirst();
-  }
-
-  /** Whether the lane has yet to be swept after one of them. */
-  boolean lacksListingFor(HeldBackups backups) {
-    return unlisted(backups).findAny().isPresent();
-  }
-
-  LongStream unlisted(HeldBackups backups) {
-    return LongStream.of(backups.newest(), backups.saved())
-        .filter(backup -> backup != 0 && firstListingAfter(backup).isEmpty());
   }
 }

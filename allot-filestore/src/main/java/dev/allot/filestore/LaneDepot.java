@@ -33,7 +33,6 @@ public final class LaneDepot implements Depot {
   private final HeapBudget heap;
   private final FileLane lane;
   private final ObjectKeys keys;
-  private final boolean keepsTimes;
 
   /** The keys of the pieces that a collector has been given room for. Null for a sender. */
   private final @Nullable Set<String> reserved;
@@ -41,14 +40,8 @@ public final class LaneDepot implements Depot {
   /** The start of the keys of the task that keeps the sets which are put here. */
   private final @Nullable String collector;
 
-  LaneDepot(
-      WatchedStore store,
-      Quotas quotas,
-      SafeKeys safe,
-      HeapBudget heap,
-      FileLane lane,
-      boolean keepsTimes) {
-    this(store, quotas, safe, heap, lane, keepsTimes, null, null);
+  LaneDepot(WatchedStore store, Quotas quotas, SafeKeys safe, HeapBudget heap, FileLane lane) {
+    this(store, quotas, safe, heap, lane, null, null);
   }
 
   private LaneDepot(
@@ -57,11 +50,9 @@ public final class LaneDepot implements Depot {
       SafeKeys safe,
       HeapBudget heap,
       FileLane lane,
-      boolean keepsTimes,
       @Nullable Set<String> reserved,
       @Nullable String collector) {
     this.reserved = reserved;
-    this.keepsTimes = keepsTimes;
     this.collector = collector;
     this.store = store;
     this.quotas = quotas;
@@ -82,20 +73,20 @@ public final class LaneDepot implements Depot {
         lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
             ? null
             : keys.outputs(taskId, acceptedAtMs);
-    return new LaneDepot(store, quotas, safe, heap, lane, keepsTimes, reserved, keeper);
+    return new LaneDepot(store, quotas, safe, heap, lane, reserved, keeper);
   }
 
   public FileUsage usage() throws IOException {
     try {
-      return new FileUsage(lane.path(), quotas.usedBytes(lane), lane.quotaBytes(), keepsTimes);
+      return new FileUsage(lane.path(), quotas.usedBytes(lane), lane.quotaBytes(), true);
     } catch (FileSupply.Away _) {
-      return new FileUsage(lane.path(), null, lane.quotaBytes(), keepsTimes);
+      return new FileUsage(lane.path(), null, lane.quotaBytes(), true);
     }
   }
 
   @Override
   public boolean keepsTimes() {
-    return keepsTimes;
+    return true;
   }
 
   @Override
@@ -113,12 +104,7 @@ public final class LaneDepot implements Depot {
       throws IOException {
     FileSet set = FileSets.read(json);
     SetLimits.check(set);
-    if (!keepsTimes && !set.suitsLevel5()) {
-      throw new IOException(
-          "a set's times and item need level 6, which this peer has not seen the pool reach");
-    }
     Map<String, Integer> pieces = set.pieces();
-    quotas.takeBack(lane, pieces);
     if (collector != null) {
       store.put(collector + ObjectKeys.COLLECTED + digest, new byte[1]);
     }

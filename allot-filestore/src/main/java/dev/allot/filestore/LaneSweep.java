@@ -78,7 +78,7 @@ final class LaneSweep {
     return Math.min(retentionMs, LONGEST_GRACE_MS);
   }
 
-  void run(Pinner pinner, BackupHold backup) throws IOException {
+  void run(Pinner pinner) throws IOException {
     TaskQuery all = TaskQuery.ALL.inLane(lane.path());
     pool.forEachTask(all.inStates(UNFINISHED), this::noteUnfinished);
     pinInputs();
@@ -86,7 +86,7 @@ final class LaneSweep {
     for (JobInput job : awaitedJobs) {
       allPinned &= pinner.pin(lane, job, true, this::keepPin);
     }
-    if (census.oldestAtMs >= youngFromMs && !backup.isDue()) {
+    if (census.oldestAtMs >= youngFromMs) {
       return;
     }
     if (!allPinned) {
@@ -111,11 +111,12 @@ final class LaneSweep {
     }
     store.forEach(keys.outputs(), this::markOutput);
     mark(youngFromMs);
-    deleteOthers(backup);
+    BackupLeases.requireNone(store, storeTimeMs);
+    deleteOthers();
   }
 
-  private void deleteOthers(BackupHold backup) throws IOException {
-    backup.read();
+  private void deleteOthers() throws IOException {
+    var oldBackups = new OldBackupHold(store, pool.latestBackups(), census, storeTimeMs);
     List<String> doomed = new ArrayList<>();
     store.forEach(
         keys.all(),
@@ -123,9 +124,7 @@ final class LaneSweep {
           if (object.key().startsWith(keys.backups())) {
             return;
           }
-          if (isYoung(object) || isNeeded(object.key())) {
-            backup.inUse(object.key());
-          } else if (!backup.spares(object)) {
+          if (!isYoung(object) && !isNeeded(object.key()) && !oldBackups.spares(object)) {
             doomed.add(object.key());
           }
           if (doomed.size() + inDoubt.size() >= DOOMED_AT_ONCE) {
@@ -133,7 +132,7 @@ final class LaneSweep {
           }
         });
     delete(doomed);
-    backup.finish();
+    oldBackups.finish(census);
   }
 
   private void keepPin(String key) {
@@ -154,8 +153,8 @@ final class LaneSweep {
   }
 
   /**
-   * A backup that is taken now has these tasks yet to run. A young pin keeps its sets, so their
-   * inputs outlast them for as long.
+   * A backup that is taken now, and holds no files, has these tasks yet to run. A young pin keeps
+   * its sets, so their inputs outlast them for as long.
    */
   private void pinInputs() {
     List<Collected> sets = List.copyOf(inputs);

@@ -68,12 +68,9 @@ record ObjectKeys(long identity) {
     return all() + "backup/";
   }
 
+  /** Is followed by the bytes that only {@link OldBackupHold} keeps. */
   String spared() {
-    return backups() + "spared";
-  }
-
-  String takenBack() {
-    return backups() + "taken/";
+    return backups() + "spared.";
   }
 
   String usage() {

@@ -107,7 +107,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   public LaneDepot depot(FileLane lane) {
-    return new LaneDepot(store, quotas, safe, heapOfCalls, lane, pool.isAt(6));
+    return new LaneDepot(store, quotas, safe, heapOfCalls, lane);
   }
 
   /** See {@link FileSets#digestOfContent}. */
@@ -262,6 +262,10 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
       onWait.run();
       Thread.sleep(RETRY_MS);
     }
+  }
+
+  public BackupStore forBackups() {
+    return new BackupStore(store.unwatched(), pool);
   }
 
   public StoredOutput output() {

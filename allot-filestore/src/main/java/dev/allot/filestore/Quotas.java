@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
-import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ByteSizes;
-import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import java.io.IOException;
 import java.time.Duration;
@@ -70,13 +68,6 @@ final class Quotas {
    * lane with pieces that nobody can read.
    */
   private final SafeKeys admitted = new SafeKeys();
-
-  /** By lane. Any sweep may replace them. */
-  private final Cache<Long, SparedObjects> spared =
-      CacheBuilder.newBuilder()
-          .softValues()
-          .expireAfterWrite(Duration.ofNanos(FRESH_NANOS))
-          .build();
 
   Quotas(ObjectStore store) {
     this.store = store;
@@ -224,31 +215,6 @@ final class Quotas {
         charged.add(key, lane);
       }
     }
-  }
-
-  /** Charges those of these pieces that only backups keep. Throws unless they all fit. */
-  void takeBack(FileLane lane, Map<String, Integer> bytesByDigest) throws IOException {
-    var keys = new ObjectKeys(lane.identity());
-    SparedObjects free = Loading.get(spared, lane.identity(), () -> new SparedObjects(store, keys));
-    Map<String, Integer> taken = new ConcurrentHashMap<>();
-    Parallel.forEach(
-        bytesByDigest.entrySet().stream()
-            .filter(piece -> free.has(keys.piece(piece.getKey())))
-            .toList(),
-        piece -> {
-          if (!store.has(free.noteOf(piece.getKey(), piece.getValue()))) {
-            taken.put(keys.piece(piece.getKey()), piece.getValue());
-          }
-        });
-    if (!taken.isEmpty()) {
-      requireRoom(lane, taken);
-    }
-    Parallel.forEach(
-        List.copyOf(taken.entrySet()),
-        piece -> {
-          charge(lane, piece.getKey(), piece.getValue());
-          store.put(free.noteOf(piece.getKey(), piece.getValue()), new byte[1]);
-        });
   }
 
   /** For an object that is counted already, and is about to be replaced. */

@@ -192,7 +192,7 @@ public final class StoredOutput implements OutputCopies.Writer {
     return List.of(key, key + ObjectKeys.EXTRA);
   }
 
-  private static String nameOf(int attempt, Output.Stream stream) {
+  static String nameOf(int attempt, Output.Stream stream) {
     return attempt + "." + stream.name().toLowerCase(Locale.ROOT);
   }
 
@@ -284,6 +284,19 @@ public final class StoredOutput implements OutputCopies.Writer {
       from = to;
     }
     return new Copy(pieces, null, null);
+  }
+
+  /** For a backup: what the key of this digest, or else of this attempt, would hold. */
+  public static byte[] objectOf(List<Output> stream, boolean byDigest) {
+    List<Runner.Output> pieces =
+        stream.stream()
+            .map(each -> new Runner.Output(each.offset(), each.bytes(), each.ended()))
+            .toList();
+    if (byDigest) {
+      return joined(pieces);
+    }
+    byte[] record = Codec.PLAIN.encode(new Copy(pieces, null, null));
+    return Bytes.concat(FileSets.digest(record).getBytes(UTF_8), record);
   }
 
   private static byte[] joined(List<Runner.Output> pieces) {

@@ -1,7 +1,5 @@
 package dev.allot.filestore;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.exec.config.FileSupply;
@@ -9,7 +7,6 @@ import dev.allot.files.Parallel;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.log.Log;
-import dev.allot.view.HeldBackups;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.io.IOException;
@@ -40,8 +37,6 @@ final class Sweeper {
   private long countedAtMs = nowMs() - LONGEST_COUNT_PERIOD_MS;
   private long restMs;
 
-  private final Cache<Long, BackupHold.Memory> memories =
-      CacheBuilder.newBuilder().softValues().build();
   private long pinnedAtMs = nowMs();
 
   /** The store's clock is at least this far ahead of {@link #nowMs}. */
@@ -158,8 +153,7 @@ final class Sweeper {
           visit(
               FileLane.of(lane, poolConfig.lanes(), poolConfig.retentionMs()),
               storeTimeMs,
-              sweepPeriodMs,
-              poolConfig.heldBackups());
+              sweepPeriodMs);
         } else {
           removeDead(new ObjectKeys(identity), storeTimeMs, poolConfig.retentionMs());
         }
@@ -188,8 +182,7 @@ final class Sweeper {
     }
   }
 
-  private void visit(FileLane lane, long storeTimeMs, long sweepPeriodMs, HeldBackups backups)
-      throws IOException {
+  private void visit(FileLane lane, long storeTimeMs, long sweepPeriodMs) throws IOException {
     var keys = new ObjectKeys(lane.identity());
     var census = new LaneCensus(store, keys);
     unlessFull(_ -> Quotas.publish(store, lane, census));
@@ -198,30 +191,15 @@ final class Sweeper {
     }
     Long atMs = sweptAtMs.get(lane.identity());
     try {
-      if (atMs != null && nowMs() - atMs < sweepPeriodMs && !census.lacksListingFor(backups)) {
+      if (atMs != null && nowMs() - atMs < sweepPeriodMs) {
         pinner.review(lane, false);
         return;
       }
-      sweep(
-          census,
-          storeTimeMs,
-          lane.retentionMs(),
-          hold -> new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner, hold));
+      new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner);
       sweptAtMs.put(lane.identity(), nowMs());
     } catch (IOException | RuntimeException e) {
       log.sayRarely(
           "sweep", "files of lane " + lane.path() + " cannot expire for now: " + e.getMessage());
-    }
-  }
-
-  void sweep(LaneCensus census, long storeTimeMs, long retentionMs, Parallel.Step<BackupHold> work)
-      throws IOException {
-    BackupHold.Memory memory =
-        Loading.get(memories, census.keys.identity(), BackupHold.Memory::new);
-    // By an older view, it might delete the listing that another peer has made for a backup.
-    try (var hold = new BackupHold(store, pool.latestBackups(), census, storeTimeMs, memory)) {
-      hold.lookBack(LaneSweep.graceMs(retentionMs));
-      work.take(hold);
     }
   }
 
@@ -232,25 +210,11 @@ final class Sweeper {
     if (census.newestAtMs >= beforeMs) {
       return;
     }
-    if (census.objects == 0) {
-      deleteAll(keys, object -> object.writtenAtMs() < beforeMs);
-      return;
-    }
     try {
-      sweep(
-          census,
-          storeTimeMs,
-          retentionMs,
-          hold -> {
-            hold.read();
-            deleteAll(
-                keys,
-                object ->
-                    object.writtenAtMs() < beforeMs
-                        && !object.key().startsWith(keys.backups())
-                        && !hold.spares(object));
-            hold.finish();
-          });
+      BackupLeases.requireNone(store, storeTimeMs);
+      if (!pool.latestBackups().any()) {
+        deleteAll(keys, object -> object.writtenAtMs() < beforeMs);
+      }
     } catch (IOException | RuntimeException e) {
       log.sayRarely("sweep", "files of a removed lane cannot expire for now: " + e.getMessage());
     }

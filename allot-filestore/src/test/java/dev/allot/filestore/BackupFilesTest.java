@@ -1,180 +1,138 @@
 package dev.allot.filestore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.view.HeldBackups;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupFilesTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
 
   @Test
-  void theNewestBackupFindsItsTasksInputsAtNoCostToTheirLane() throws IOException {
-    String set = finishATaskAfterABackup();
+  void nothingIsDeletedWhileABackupHasItsLease() throws IOException {
+    send("named by a page");
+    age();
+    forBackups().lease("1");
+    forBackups().lease("2");
+    forBackups().release("1");
+
+    assertThatThrownBy(this::sweep).hasMessageContaining("a backup is copying");
+    sweeper().removeDead(KEYS, storeTimeMs, HOUR_MS);
+    assertThat(fileOf("named by a page")).exists();
+
+    forBackups().release("2");
+    sweep();
+    assertThat(fileOf("named by a page")).doesNotExist();
+  }
+
+  @Test
+  void aLeaseThatIsTakenWhileTheSweepListsTasksCounts() throws IOException {
+    tasks.add(succeeded("1", send("collected")));
+    age();
+    duringListing =
+        () -> {
+          assertThatCode(() -> forBackups().lease("1")).doesNotThrowAnyException();
+          tasks.clear();
+        };
+
+    assertThatThrownBy(this::sweep).hasMessageContaining("a backup is copying");
+    assertThat(fileOf("collected")).exists();
+  }
+
+  @Test
+  void theLeaseOfAKilledBackupLapses() throws IOException {
+    send("forgotten");
+    age();
+    forBackups().lease("1");
+    storeTimeMs = System.currentTimeMillis() + 2 * BackupLeases.LASTS_MS;
+
+    sweep();
+
+    assertThat(fileOf("forgotten")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupOfTheLastReleaseKeepsItsFilesFreeOfChargeUntilItIsReleased(boolean wasListed)
+      throws IOException {
+    String set = send("input");
+    backups = new HeldBackups(2, 22, 11);
+    if (wasListed) {
+      listAsTheLastReleaseDid("5.11.11/in_use/", KEYS.set(set));
+      listAsTheLastReleaseDid("9.22.11/lately/", KEYS.piece(digest("input")));
+    } else {
+      age();
+      sweep();
+    }
+    send("later");
+    for (int turn = 0; turn < 2; turn++) {
+      age();
+      sweep();
+      sweeper().removeDead(KEYS, storeTimeMs, HOUR_MS);
+    }
 
     assertThat(fileOf("later")).doesNotExist();
     assertThat(census().chargedBytes).isZero();
     depot(LANE).requireWhole(set);
 
-    saveBackup();
+    backups = new HeldBackups(2, 0, 0);
     age();
     sweep();
     assertThat(fileOf("input")).doesNotExist();
-    assertThat(store.list(KEYS.backups())).hasSize(1);
+    assertThat(store.list(KEYS.backups())).isEmpty();
   }
 
   @Test
-  void backupsThatFailAtTheirClientFreeNothingOfTheLastGoodOne() throws IOException {
-    String set = finishATaskAfterABackup();
+  void onlyThePoolsOwnStoreMaySayThatAnObjectIsMissing() throws IOException {
+    String key = KEYS.piece(digest("absent"));
+    assertThat(forBackups().get(key)).isNull();
 
-    for (int night = 0; night < 3; night++) {
-      readBackup();
-      sweep();
-    }
-
-    depot(LANE).requireWhole(set);
-    assertThat(census().listings).hasSize(2);
+    Files.writeString(root.resolve(ObjectStore.MARK), "another");
+    assertThatThrownBy(() -> forBackups().get(key)).isInstanceOf(IOException.class);
   }
 
   @Test
-  @ExpectedToFail("N4: a pool keeps files only for its last saved backup, and for its newest")
-  void anOlderBackupFindsItsTasksInputs() throws IOException {
-    String set = finishATaskAfterABackup();
-    saveBackup();
+  void aRestoreTakesAnEmptyStoreAndMendsItsOriginalsButLeavesAnothersAlone() throws IOException {
+    String key = KEYS.piece(digest("text"));
+    Map<String, String> objects = Map.of(key, digest("text"));
+    Path mark = root.resolve(ObjectStore.MARK);
+    Files.delete(mark);
+    assertThat(forBackups().missing("original", objects)).containsExactly(key);
+    assertThat(mark).hasContent("pool");
 
-    sweep();
+    Files.writeString(mark, "original");
+    store.unwatched().put(key, "tex?".getBytes(UTF_8));
+    assertThat(forBackups().missing("original", objects)).containsExactly(key);
+    forBackups().put("original", key, "text".getBytes(UTF_8));
+    assertThat(forBackups().missing("original", objects)).isEmpty();
+    assertThat(mark).hasContent("original");
 
-    depot(LANE).requireWhole(set);
-  }
-
-  @Test
-  void whatOnlyABackupKeptIsChargedWhenItIsSentAgain() throws IOException {
-    String set = finishATaskAfterABackup();
-    store.put(KEYS.piece(digest("filler")), new byte[(int) LANE.quotaBytes()]);
-    Quotas.publish(store, LANE, census());
-
-    assertThatThrownBy(() -> depot(LANE).requireWhole(set)).hasMessageContaining("file_quota");
-    sweep();
-    assertThatThrownBy(() -> send("input")).hasMessageContaining("file_quota");
-  }
-
-  @Test
-  void andThenCountsOnceUntilTheNextSweepAndAfterIt() throws IOException {
-    String set = finishATaskAfterABackup();
-    send("input");
-    send("input");
-    assertThat(census().chargedBytes).isEqualTo("input".length());
-    sweep();
-    assertThat(census().chargedBytes).isEqualTo("input".length() + store.size(KEYS.set(set)));
+    Files.writeString(mark, "another");
+    assertThatThrownBy(() -> forBackups().put("original", key, "text".getBytes(UTF_8)))
+        .hasMessageContaining("belongs to the pool another");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"first backup", "listed", "new", "sent again"})
-  void aBackupInAnOutageKeepsWhatExpiresBeforeItsEnd(String file) throws IOException {
-    String text = file.equals("sent again") ? "input" : "made";
-    if (!file.equals("first backup")) {
-      finishATaskAfterABackup();
-    }
-    tasks.add(succeeded("1", send(text)));
-    if (file.equals("listed")) {
-      age();
-      sweep();
-    }
-    saveBackup();
-    tasks.clear();
-    storeTimeMs = System.currentTimeMillis() + 9 * HOUR_MS;
-
-    sweep();
-    sweep();
-
-    assertThat(fileOf(text)).exists();
-    saveBackup();
-    sweep();
-    assertThat(fileOf(text)).doesNotExist();
+  @ValueSource(strings = {"pool", "lanes/1/doomed", "lanes/1/output/../../pool.1_1.stdout"})
+  void aBackupTouchesNoOtherKindOfKey(String key) {
+    assertThatThrownBy(() -> BackupStore.requireKey(key)).hasMessageContaining("no backup names");
   }
 
-  @Test
-  void aBackupBeforeEachSweepKeepsNothingForEver() throws IOException {
-    send("forgotten");
-    age();
-    for (int hour = 0; hour < 2; hour++) {
-      saveBackup();
-      sweep();
-    }
-    assertThat(fileOf("forgotten")).doesNotExist();
+  private void listAsTheLastReleaseDid(String part, String key) throws IOException {
+    store.put(KEYS.backups() + part + digest(key), key.getBytes(UTF_8));
+    store.put(KEYS.backups() + part.substring(0, part.indexOf('/')) + "/end", new byte[1]);
   }
 
-  @Test
-  void aLaneThatDiesBeforeItsSweepKeepsItsFilesUntilTheNextBackup() throws IOException {
-    send("made");
-    saveBackup();
-    removeDead();
-    assertThat(fileOf("made")).exists();
-
-    saveBackup();
-    removeDead();
-    assertThat(store.list(ObjectKeys.LANES)).isEmpty();
-  }
-
-  private void removeDead() throws IOException {
-    for (int visit = 0; visit < 2; visit++) {
-      age();
-      sweeper().removeDead(KEYS, storeTimeMs, HOUR_MS);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFullStoreKeepsABackupsFilesUntilTheNextBackup(boolean ofAnEarlierBackupsFiles)
-      throws IOException {
-    var _ = ofAnEarlierBackupsFiles ? finishATaskAfterABackup() : send("input");
-    age();
-    inject(
-        (method, key, real) -> {
-          if (method.equals("put") && !key.equals(KEYS.doomed()) && Files.exists(fileOf("input"))) {
-            throw new IOException("No space left on device");
-          }
-          return real.call();
-        });
-
-    if (!ofAnEarlierBackupsFiles) {
-      saveBackup();
-      for (int turn = 0; turn < 3; turn++) {
-        sweep();
-      }
-      assertThat(fileOf("input")).exists();
-    }
-    saveBackup();
-    sweep();
-
-    assertThat(fileOf("input")).doesNotExist();
-    assertThat(census().lacksListingFor(backups)).isFalse();
-  }
-
-  private void readBackup() {
-    backups = new HeldBackups(backups.count() + 1, backups.count() + 1, backups.saved());
-  }
-
-  private void saveBackup() {
-    readBackup();
-    backups = new HeldBackups(backups.count(), backups.newest(), backups.newest());
-  }
-
-  private String finishATaskAfterABackup() throws IOException {
-    String set = send("input");
-    tasks.add(task("1", "waiting", "'send': ['" + set + "']"));
-    saveBackup();
-    sweep();
-    tasks.clear();
-    send("later");
-    age();
-    sweep();
-    return set;
+  private BackupStore forBackups() {
+    return new BackupStore(store.unwatched(), pool);
   }
 }

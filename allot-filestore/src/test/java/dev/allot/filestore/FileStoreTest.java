@@ -275,7 +275,7 @@ class FileStoreTest extends StoreCase {
             FileSets.of(IntStream.range(0, 9_000).mapToObj(i -> FileSet.Entry.folder("d" + i))));
     depot(LANE).putSet(FileSets.digest(json), json);
     var heap = new HeapBudget(400_000);
-    var peer = new LaneDepot(store, new Quotas(store), new SafeKeys(), heap, LANE, true);
+    var peer = new LaneDepot(store, new Quotas(store), new SafeKeys(), heap, LANE);
     var check =
         new FutureTask<>(
             () -> {
@@ -292,15 +292,6 @@ class FileStoreTest extends StoreCase {
       peer.requireWhole(send("short"));
     }
     assertThat(check.get()).isTrue();
-  }
-
-  @Test
-  void aSetHasTimesOnlyFromLevel6On() throws IOException {
-    String timed = send("text");
-    level = 5;
-    assertThat(depot(LANE).set(send("text"))).asString(UTF_8).doesNotContain("mtime").endsWith("}");
-    assertThatThrownBy(() -> depot(LANE).putSet(timed, depot(LANE).set(timed)))
-        .hasMessageContaining("level 6");
   }
 
   @Test

@@ -204,14 +204,8 @@ class JobOutputsTest extends StoreCase {
         });
     expire();
     age();
-    LaneCensus census = census();
     ObjectStore raw = store.unwatched();
-    sweeper()
-        .sweep(
-            census,
-            storeTimeMs,
-            HOUR_MS,
-            hold -> new LaneSweep(raw, pool, LANE, storeTimeMs, census).run(pinner(raw), hold));
+    new LaneSweep(raw, pool, LANE, storeTimeMs, census()).run(pinner(raw));
 
     assertThat(fileOf("forgotten")).doesNotExist();
     assertThat(local.resolve("held")).doesNotExist();

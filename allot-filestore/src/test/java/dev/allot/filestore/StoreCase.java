@@ -180,8 +180,7 @@ abstract class StoreCase {
 
   /** Each is that of a peer which remembers nothing. */
   LaneDepot depot(FileLane lane) {
-    return new LaneDepot(
-        store, new Quotas(store), new SafeKeys(), HeapBudget.partOfHeap(1), lane, pool.isAt(6));
+    return new LaneDepot(store, new Quotas(store), new SafeKeys(), HeapBudget.partOfHeap(1), lane);
   }
 
   String send(String text) {
@@ -215,14 +214,7 @@ abstract class StoreCase {
   }
 
   void sweep(ObjectStore through) throws IOException {
-    LaneCensus census = census();
-    sweeper()
-        .sweep(
-            census,
-            storeTimeMs,
-            HOUR_MS,
-            hold ->
-                new LaneSweep(through, pool, LANE, storeTimeMs, census).run(pinner(store), hold));
+    new LaneSweep(through, pool, LANE, storeTimeMs, census()).run(pinner(store));
   }
 
   Sweeper sweeper() {

@@ -178,7 +178,7 @@ class SweepFaultsTest extends StoreCase {
     var lane = new FileLane("a", 1, LANE.quotaBytes(), 1);
     var quotas = new Quotas(store.unwatched());
     LaneDepot peer =
-        new LaneDepot(store, quotas, new SafeKeys(), HeapBudget.partOfHeap(1), lane, true)
+        new LaneDepot(store, quotas, new SafeKeys(), HeapBudget.partOfHeap(1), lane)
             .collectingFor("1", 0, new HashSet<>());
     peer.putSet(set, peer.set(set));
     assertThatThrownBy(() -> peer.putPiece(digest(text), text.getBytes(UTF_8)))

@@ -4,6 +4,7 @@ import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
 import dev.allot.shard.model.KeptResults;
+import dev.allot.view.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,13 @@ public interface BackupApi {
   /** With no cursor, it takes a snapshot. Fails as expired if the shard must be begun again. */
   void page(String pool, int shard, @Nullable String after, Reply<BackupPage> reply);
 
-  /** Says that the backup with this {@link BackupHead#fileHold} is on a disk. */
-  void saved(String hold, Reply<Boolean> reply);
+  /** One that has every lane that a page read so far knows. */
+  void latestView(Reply<View> reply);
+
+  /**
+   * Says that a backup which holds its files is on a disk. See {@link dev.allot.view.HeldBackups}.
+   */
+  void savedWithFiles(Reply<Boolean> reply);
 
   /** What a shard's expired results had collected. It needs level 7. */
   void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply);

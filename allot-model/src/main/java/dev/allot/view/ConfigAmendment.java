@@ -65,6 +65,10 @@ public sealed interface ConfigAmendment extends Amendment {
   @Since(6)
   record BackupSaved(long id) implements ConfigAmendment {}
 
+  /** A backup that holds its files has been saved, so none of 0.8.0 is kept for any more. */
+  @Since(7)
+  record BackupsReleased() implements ConfigAmendment {}
+
   /** Replaces {@link PoolConfig#wrappedKeys}, if they are still those that its proposer saw. */
   @Since(6)
   record KeysWrapped(List<String> before, List<String> after) implements ConfigAmendment {}

@@ -250,6 +250,8 @@ public record PoolConfig(
       case ConfigAmendment.BackupSaved(long id)
           when id == heldBackups().newest() && id != heldBackups().saved() ->
           withFileStore(heldBackups().withNewestSaved());
+      case ConfigAmendment.BackupsReleased _ when heldBackups().any() ->
+          withFileStore(new HeldBackups(heldBackups().count(), 0, 0));
       case ConfigAmendment.KeysWrapped(List<String> before, List<String> after)
           when before.equals(wrappedKeysOrNone()) ->
           withMarks(hasFileStore, backups, after);

@@ -11,6 +11,7 @@ import dev.allot.gateway.BackupApi;
 import dev.allot.gateway.backup.SavedConfig;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.shard.model.KeptResults;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -40,8 +41,13 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
   }
 
   @Override
-  public void saved(String hold, Reply<Boolean> reply) {
-    api.serve(reply, (gateway, once) -> gateway.backups().saved(hold, once));
+  public void latestView(Reply<View> reply) {
+    api.serve(reply, (gateway, once) -> gateway.backups().latestView(once));
+  }
+
+  @Override
+  public void savedWithFiles(Reply<Boolean> reply) {
+    api.serve(reply, (gateway, once) -> gateway.backups().savedWithFiles(once));
   }
 
   @Override

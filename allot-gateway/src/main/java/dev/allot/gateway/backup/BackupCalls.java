@@ -18,20 +18,15 @@ import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.view.AuditRecord;
 import dev.allot.view.ConfigAmendment;
-import dev.allot.view.HeldBackups;
 import dev.allot.view.View;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a backup holds. The gateway keeps nothing, so each call may go to another peer. */
 public final class BackupCalls {
-  private static final long AGREEMENT_MS = 8_000;
-  private static final long REPEAT_MS = 100;
   private static final Pattern CURSOR = Pattern.compile("([0-9a-f]{16})-([1-9][0-9]{0,8})");
   private static final ApiError SNAPSHOT_LOST =
       new ApiError(
@@ -70,7 +65,8 @@ public final class BackupCalls {
                   context.loop().wallMs(),
                   BackupCodec.encode(saved),
                   auditMarkOf(view),
-                  holdOf(view)));
+                  null,
+                  view.poolConfig().hasFileStore()));
         });
   }
 
@@ -107,74 +103,26 @@ public final class BackupCalls {
             reply.fail(SNAPSHOT_LOST);
           } else {
             String next = HexFormat.of().toHexDigits(read.snapshot()) + "-" + (request.page() + 1);
-            var page = new BackupPage(read.page(), read.last() ? null : next);
-            if (shard == 0 && read.last()) {
-              holdFiles(reply.mapping(_ -> page));
-            } else {
-              reply.ok(page);
-            }
+            reply.ok(new BackupPage(read.page(), read.last() ? null : next));
           }
         },
         failure -> reply.fail(failure.toError()));
   }
 
-  /** Clients save shard 0 last. A backup that another has ended meanwhile does as well. */
-  private void holdFiles(Reply<Boolean> reply) {
-    if (router.view().poolConfig().hasFileStore() == null) {
-      reply.ok(true);
-      return;
-    }
+  public void latestView(Reply<View> reply) {
+    fresh.then(reply, reply::ok);
+  }
+
+  /** If the pool does not hear of it, it keeps too much until the next backup. */
+  public void savedWithFiles(Reply<Boolean> reply) {
     fresh.then(
         reply,
         view -> {
-          long before = view.poolConfig().heldBackups().count();
-          var note =
-              new ConfigAmendment.BackupRead(before, context.random().nextLong(1, Long.MAX_VALUE));
-          agree(_ -> note, held -> held.count() > before, AGREEMENT_MS, reply);
+          if (view.level() >= 7 && view.poolConfig().heldBackups().any()) {
+            membership.propose(new ConfigAmendment.BackupsReleased());
+          }
+          reply.ok(true);
         });
-  }
-
-  /**
-   * A backup that has ended while this one was synced stands for it. Nothing changes once any has
-   * been saved since the hold was read, so a late repeat does no harm.
-   */
-  public void saved(String hold, Reply<Boolean> reply) {
-    fresh.then(
-        reply,
-        _ ->
-            agree(
-                held -> new ConfigAmendment.BackupSaved(held.newest()),
-                held -> hold.startsWith(hex(held.saved())) || !hold.endsWith(hex(held.saved())),
-                AGREEMENT_MS,
-                reply));
-  }
-
-  private void agree(
-      Function<HeldBackups, ConfigAmendment> note,
-      Predicate<HeldBackups> settled,
-      long leftMs,
-      Reply<Boolean> reply) {
-    HeldBackups held = router.view().poolConfig().heldBackups();
-    if (settled.test(held)) {
-      reply.ok(true);
-    } else if (leftMs <= 0) {
-      reply.fail(
-          new ApiError(
-              ApiError.Code.UNAVAILABLE,
-              "the pool did not agree in time to keep the backup's files"));
-    } else {
-      membership.propose(note.apply(held));
-      context.loop().afterMs(REPEAT_MS, () -> agree(note, settled, leftMs - REPEAT_MS, reply));
-    }
-  }
-
-  private static @Nullable String holdOf(View view) {
-    HeldBackups held = view.poolConfig().backups();
-    return held == null ? null : hex(held.newest()) + hex(held.saved());
-  }
-
-  private static String hex(long id) {
-    return HexFormat.of().toHexDigits(id);
   }
 
   public void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply) {

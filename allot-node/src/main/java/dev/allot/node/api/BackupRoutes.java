@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
+import dev.allot.api.Reply;
+import dev.allot.gateway.PoolApi;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
@@ -13,11 +15,13 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Saving a pool, and restoring it. */
 final class BackupRoutes {
-  private record Saved(String fileHold) {}
+  /** Programs for 0.8.0 send the hold, which means nothing any more. */
+  private record Saved(@Nullable Boolean withFiles, @Nullable String fileHold) {}
 
   private record Found(String state) {}
 
@@ -31,14 +35,14 @@ final class BackupRoutes {
 
   private BackupRoutes() {}
 
-  static List<Route> routes() {
+  static List<Route> routes(BackupFileRoutes files) {
     return List.of(
         Route.get(
             "/v1/backup",
             Access.ADMIN,
             in -> in.pool().<BackupHead>largeJson((api, reply) -> api.backups().head(reply))),
-        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, BackupRoutes::page)
-            .withQuery("after"),
+        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, in -> page(in, files))
+            .withQuery("after", "files"),
         Route.post("/v1/backup/saved", Access.ADMIN, BackupRoutes::saved),
         Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found),
         Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill),
@@ -46,20 +50,29 @@ final class BackupRoutes {
         Route.post("/v1/restore/{backup}/finish", Access.ADMIN, BackupRoutes::finish));
   }
 
-  private static CompletableFuture<ApiResponse> page(ApiRequest request) {
+  private static CompletableFuture<ApiResponse> page(ApiRequest request, BackupFileRoutes files) {
     String pool = request.path("pool");
     int shard = shardIn(request);
-    return request
-        .pool()
-        .<BackupPage>largeJson(
-            (api, reply) -> api.backups().page(pool, shard, request.query("after"), reply));
+    String after = PageObjects.plain(request.query("after"));
+    BiConsumer<PoolApi, Reply<BackupPage>> read =
+        (api, reply) -> api.backups().page(pool, shard, after, reply);
+    return request.flag("files")
+        ? request.pool().call(read).thenCompose(page -> files.withObjects(request, page))
+        : request.pool().largeJson(read);
   }
 
   private static CompletableFuture<ApiResponse> saved(ApiRequest request) {
-    String hold = ApiRequest.required(request.json(Saved.class).fileHold(), "file_hold");
+    boolean withFiles = Boolean.TRUE.equals(request.json(Saved.class).withFiles());
     return request
         .pool()
-        .<Boolean>change((api, reply) -> api.backups().saved(hold, reply))
+        .<Boolean>change(
+            (api, reply) -> {
+              if (withFiles) {
+                api.backups().savedWithFiles(reply);
+              } else {
+                reply.ok(true);
+              }
+            })
         .thenApply(_ -> ApiResponse.json(Map.of()));
   }
 

@@ -71,7 +71,7 @@ public final class FileRoutes {
     ApiResponse answer(LaneDepot depot, String digest) throws IOException;
   }
 
-  private final @Nullable PeerFiles files;
+  final @Nullable PeerFiles files;
   private final LaneThreads threads = new LaneThreads(Threads.onDemand("files", THREADS), THREADS);
 
   /** Answers while the store is away, when all the others may hang in it. */

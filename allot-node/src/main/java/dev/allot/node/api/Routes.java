@@ -51,7 +51,9 @@ public final class Routes {
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(JobRoutes.routes());
     routes.addAll(TokenRoutes.routes());
-    routes.addAll(BackupRoutes.routes());
+    var backupFiles = new BackupFileRoutes(files.files);
+    routes.addAll(BackupRoutes.routes(backupFiles));
+    routes.addAll(backupFiles.routes());
     routes.add(
         Route.get(
                 "/v1/keys",

@@ -50,6 +50,7 @@ import dev.allot.shard.ShardReadings;
 import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.WaitCounts;
+import dev.allot.view.View;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -408,11 +409,16 @@ final class CannedPool implements PoolApi {
     return new BackupApi() {
       @Override
       public void head(Reply<BackupHead> reply) {
-        reply.ok(new BackupHead("1", 1, 1, new byte[1], "mark", "hold"));
+        reply.ok(new BackupHead("1", 1, 1, new byte[1], "mark", "hold", true));
       }
 
       @Override
-      public void saved(String hold, Reply<Boolean> reply) {
+      public void latestView(Reply<View> reply) {
+        reply.fail(new ApiError(ApiError.Code.UNAVAILABLE, "no view"));
+      }
+
+      @Override
+      public void savedWithFiles(Reply<Boolean> reply) {
         reply.ok(true);
       }
 

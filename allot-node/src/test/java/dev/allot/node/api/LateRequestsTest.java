@@ -31,6 +31,9 @@ class LateRequestsTest {
           Map.entry("/v1/recover", "names a peer and an epoch"),
           Map.entry("/v1/drain", "names a peer"),
           Map.entry("/v1/init", "acts only where there is no pool"),
+          Map.entry("/v1/backup/leases/{lease}", "names a lease, which lapses"),
+          Map.entry("/v1/backup/objects", "names its content"),
+          Map.entry("/v1/backup/objects/missing", "acts only on a store that has no pool"),
           Map.entry("/v1/backup/saved", "names a backup"),
           Map.entry("/v1/restore", "acts only where there is no pool"),
           Map.entry("/v1/refill", "acts only on shards that have no rows"),
@@ -55,7 +58,7 @@ class LateRequestsTest {
         .filteredOn(
             route -> !route.method().equals(HttpMethod.GET) && !route.query().contains("revision"))
         .map(Route::path)
-        .containsExactlyInAnyOrderElementsOf(WITHOUT_REVISION.keySet());
+        .hasSameElementsAs(WITHOUT_REVISION.keySet());
   }
 
   @ParameterizedTest

@@ -51,7 +51,9 @@ class OpenApiTest {
           Map.entry("signal", "{\"signal\": \"USR1\"}"),
           Map.entry("requeue", "{\"attempt\": 1}"),
           Map.entry("init", LANES),
-          Map.entry("backupSaved", "{\"file_hold\": \"1\"}"),
+          Map.entry("backupSaved", "{\"with_files\": true}"),
+          Map.entry("putBackupObject", FILES),
+          Map.entry("missingBackupObjects", "{\"pool\": \"1\", \"digests\": {}}"),
           Map.entry("restore", "{\"state\": \"AA==\"}"),
           Map.entry("refill", "{\"state\": \"AA==\", \"shards\": [1]}"),
           Map.entry("restorePage", "{\"rows\": \"AA==\"}"),
@@ -138,6 +140,10 @@ class OpenApiTest {
               .replace("{digest}", FileSets.digest(FILES.getBytes(UTF_8)))
               .replaceAll("\\{\\w+}", "1");
       path += path.startsWith("/v1/files") ? "?lane=a" : "";
+      if (path.equals("/v1/backup/objects")) {
+        path += "?key=lanes/1/pieces/00/" + FileSets.digest(FILES.getBytes(UTF_8));
+        path += method.equals("PUT") ? "&pool=1" : "";
+      }
       path += path.equals("/v1/jobs/revision") ? "?lane=a&job=j" : "";
       String body =
           BODIES.getOrDefault(

@@ -17,7 +17,7 @@ final class ShardSnapshot {
   private static final int PAGE_BYTES = 256 << 10;
 
   /** A page must fit in a request, and a row may be larger than that. */
-  private static final int MOST_OF_A_VALUE = 4 << 20;
+  static final int MOST_OF_A_VALUE = 4 << 20;
 
   private final Store.Snapshot source;
   private final int shard;

@@ -137,6 +137,14 @@ public final class RowKeys {
     return Bytes.concat(named(DIGEST, lane, "", Long.BYTES).putLong(digest).array(), task(task));
   }
 
+  public static boolean isOfTask(byte[] row) {
+    return row[0] == TASK;
+  }
+
+  public static boolean isOfResults(byte[] row) {
+    return row[0] == RESULTS;
+  }
+
   public static boolean isOfKey(byte[] row) {
     return row[0] == KEY;
   }

@@ -1,11 +1,13 @@
 package dev.allot.cli.command.operate;
 
+import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.output.Text;
 import dev.allot.client.BackupFile;
 import dev.allot.client.PoolAdmin;
+import dev.allot.client.PoolBackups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +22,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Found a pool from a backup, in place of `allot init`, or refill a destroyed shard.")
 public final class RestoreCommand extends Subcommand {
-  @Parameters(paramLabel = "FILE", description = "What `allot backup` wrote.")
+  @Parameters(
+      paramLabel = "FILE|DIR",
+      description = "What `allot backup` wrote. A folder stands for its newest backup.")
   Path file;
 
   @Option(names = "--check", description = "Only check that the file is whole. It needs no pool.")
@@ -38,6 +42,16 @@ public final class RestoreCommand extends Subcommand {
       description = "With --shard: act. Without this, only say what could be lost.")
   boolean confirmed;
 
+  @Option(
+      names = "--without-files",
+      description = "Leave the file store alone, as while it is away.")
+  boolean withoutFiles;
+
+  @Option(
+      names = "--only-files",
+      description = "Only put the files and output that it lacks in the running pool's file store.")
+  boolean onlyFiles;
+
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
@@ -46,16 +60,36 @@ public final class RestoreCommand extends Subcommand {
     if (onlyCheck && !shards.isEmpty()) {
       throw usage("give only one of --check and --shard");
     }
-    if (!onlyCheck && shards.isEmpty() && key.file == null) {
+    if (onlyFiles && (onlyCheck || withoutFiles || !shards.isEmpty())) {
+      throw usage("--only-files cannot be given with --check, --shard or --without-files");
+    }
+    if (!onlyCheck && !onlyFiles && shards.isEmpty() && key.file == null) {
       throw usage("founding a pool needs the pool key; give --key FILE");
     }
     try (BackupFile backup = BackupFile.open(file)) {
       String date = Text.time(backup.head().takenAtMs());
       if (onlyCheck) {
-        out().println("The backup of " + date + " is whole.");
+        out()
+            .println(
+                "The backup of "
+                    + date
+                    + " is whole."
+                    + (backup.holdsFiles() ? "" : " It holds no files."));
         return OK;
       }
       PoolAdmin admin = connection.open(host(), key.file).admin();
+      PoolBackups backups = withoutFiles ? admin.backups().withoutFiles() : admin.backups();
+      if (onlyFiles) {
+        if (!backup.holdsFiles()) {
+          throw new CommandException("the backup of " + date + " holds no files");
+        }
+        out()
+            .println(
+                "Put "
+                    + Text.count(backups.restoreFiles(backup), "object")
+                    + " in the file store.");
+        return OK;
+      }
       String again =
           "Nothing was changed, as an earlier run has put the backup of "
               + date
@@ -63,16 +97,24 @@ public final class RestoreCommand extends Subcommand {
       if (shards.isEmpty()) {
         String done =
             "Restored the pool as of " + date + ". Its tokens are those that it had then.";
-        out().println(admin.backups().restore(backup) ? done : again);
+        out().println(backups.restore(backup) ? done : again);
       } else if (confirmed) {
         String done =
             "Refilled %s as of %s.".formatted(Text.count(Set.copyOf(shards).size(), "shard"), date);
-        out().println(admin.backups().refill(backup, shards) ? done : again);
+        out().println(backups.refill(backup, shards) ? done : again);
       } else {
         shards.forEach(shard -> out().println(Text.printableLines(admin.recover(shard, false))));
         out().println("A refill gives up those disks, and goes back to " + date + ".");
         err().println("Nothing was changed, as --yes was not given.");
         return FAILED;
+      }
+      String why = backups.whyNoFiles();
+      if (why != null) {
+        err()
+            .println(
+                "Its files and output were left out, as "
+                    + Text.printable(why)
+                    + ". Then run `allot restore --only-files`.");
       }
       return OK;
     }

@@ -1,0 +1,164 @@
+"""Backups hold their files and output, on real peers whose disks and store are then destroyed."""
+
+import json
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+import unittest
+import zipfile
+from collections.abc import Callable
+from pathlib import Path
+
+from allot import AllotError, Client, TaskRequest
+from tests.local_pool import LAUNCHER
+
+PRINTED = "".join(f"{n}\n" for n in range(1, 300_001))
+
+
+class BackupFilesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory(prefix="allot-python")
+        self.addCleanup(folder.cleanup)
+        self.folder = Path(folder.name)
+        self.store = self.folder / "store"
+        self.environment = os.environ | {"XDG_STATE_HOME": str(self.folder)}
+        self.peers: list[subprocess.Popen[bytes]] = []
+        self.addCleanup(self.destroy)
+        self.allot("keygen", "key")
+        (self.folder / "lanes.yaml").write_text("lanes: {a: {weight: 1}}")
+
+    def allot(self, *words: str, code: int = 0) -> str:
+        done = subprocess.run(
+            [LAUNCHER, *words],
+            env=self.environment,
+            cwd=self.folder,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+        self.assertEqual(done.returncode, code, done.stderr)
+        return done.stdout + done.stderr if code else done.stdout
+
+    def start(self, *options: str, store: bool = True) -> None:
+        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in listeners]
+        for each in listeners:
+            each.close()
+        self.store.mkdir()
+        for n in range(3):
+            command = [str(LAUNCHER), "peer", "--key", "key", "--data", f"data/{n}", "--slots", "2"]
+            command += ["--listen", addresses[n], "--http", addresses[n + 3], *options]
+            command += ["--join", ",".join(addresses[:3])]
+            command += ["--file-store", str(self.store)] if store else []
+            self.peers.append(
+                subprocess.Popen(
+                    command, cwd=self.folder, env=self.environment, stderr=subprocess.DEVNULL
+                )
+            )
+        self.environment["ALLOT_URL"] = ",".join(f"http://{each}" for each in addresses[3:])
+
+    def found(self, store: bool = True) -> Client:
+        self.start(store=store)
+        words = self.allot("init", "--key", "key", "--lanes", "lanes.yaml").split()
+        self.environment["ALLOT_TOKEN"] = next(w for w in words if w.startswith("allot_"))
+        return self.client()
+
+    def client(self) -> Client:
+        return Client(self.environment["ALLOT_URL"].split(","), self.environment["ALLOT_TOKEN"])
+
+    def destroy(self) -> None:
+        while self.peers:
+            peer = self.peers.pop()
+            peer.kill()
+            peer.wait()
+        for name in "data", "store":
+            shutil.rmtree(self.folder / name, ignore_errors=True)
+
+    def restore(self, backup: str) -> Client:
+        self.destroy()
+        self.start("--label", "restored")
+        self.allot("restore", backup, "--key", "key")
+        return self.client()
+
+    def until(self, holds: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + 120
+        while not holds():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.2)
+
+    def collect(self, pool: Client, text: str, job: str | None = None) -> str:
+        task = pool.run(
+            TaskRequest("a", ["sh", "-c", f"echo {text} >out"], collect=["out"], job=job)
+        )
+        assert task.result and task.result.files
+        return task.result.files
+
+    def test_a_restored_pool_has_its_inputs_results_and_output(self) -> None:
+        pool = self.found()
+        printer = pool.run(TaskRequest("a", ["seq", "300000"])).id
+        self.collect(pool, "mapped", "map")
+        sent = pool.files("a").send_as({"input": b"sent\n"})
+        command = ["sh", "-c", "cat input map/*/out"]
+        [waiting] = pool.submit(
+            [TaskRequest("a", command, send=[sent], input_from=["map"], needs=["restored"])]
+        )
+        assert waiting.id
+        self.allot("backup", "java.backup")
+        pool.backup(self.folder / "python.backup")
+        self.allot("backup", "nightly/")
+
+        self.assertEqual(
+            objects_of(self.folder / "java.backup"), objects_of(self.folder / "python.backup")
+        )
+        for backup in "python.backup", "nightly":
+            pool = self.restore(backup)
+            self.assertEqual(self.allot("logs", printer), PRINTED)
+            self.assertEqual(self.allot("logs", "--follow", waiting.id), "sent\nmapped\n")
+
+    def test_output_that_only_a_peer_has_is_saved(self) -> None:
+        printer = self.found(store=False).run(TaskRequest("a", ["seq", "300000"])).id
+        self.allot("backup", "pool.backup")
+
+        self.restore("pool.backup")
+
+        self.assertEqual(self.allot("logs", printer), PRINTED)
+
+    def test_a_folder_gains_only_what_is_new_and_a_missing_object_is_named(self) -> None:
+        pool = self.found()
+        nightly = self.folder / "nightly"
+        first = self.collect(pool, "first")
+        self.allot("backup", "nightly/")
+        before = {path: path.stat().st_ino for path in nightly.glob("objects/*/*")}
+        second = self.collect(pool, "second")
+        [lost] = self.store.glob(f"lanes/*/sets/*/{first}")
+        lost.unlink()
+
+        self.assertIn(first, self.allot("backup", "whole.backup", code=1))
+        with self.assertRaisesRegex(AllotError, first):
+            pool.backup(self.folder / "whole.backup")
+        self.assertEqual(list(self.folder.glob("whole.backup*")), [])
+        self.allot("backup", "bare.backup", "--without-files")
+        with zipfile.ZipFile(self.folder / "bare.backup") as archive:
+            self.assertEqual(json.loads(archive.read("manifest.json"))["files"], "none")
+        self.assertIn("holds no files", self.allot("restore", "--check", "bare.backup"))
+
+        pool.backup(nightly)
+        after = {path: path.stat().st_ino for path in nightly.glob("objects/*/*")}
+        self.assertEqual((len(before), len(after), after | before), (2, 4, after))
+        self.assertIn("Put 1 object", self.allot("restore", "nightly", "--only-files"))
+        self.assertEqual(pool.files("a").read(first, "out"), b"first\n")
+
+        (nightly / "objects" / second[:2] / second).write_text("damaged")
+        self.assertIn(second, self.allot("restore", "--check", "nightly", code=1))
+        self.allot("restore", "--check", str(min(nightly.glob("*.backup"))))
+        self.allot("backup", "nightly")
+        self.allot("restore", "--check", "nightly")
+
+
+def objects_of(backup: Path) -> set[bytes]:
+    """But for pins, which a sweep may add at any time."""
+    with zipfile.ZipFile(backup) as archive:
+        return {line for line in archive.read("objects.txt").splitlines() if b"/pins/" not in line}
