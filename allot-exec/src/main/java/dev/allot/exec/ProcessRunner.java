@@ -13,6 +13,7 @@ import dev.allot.exec.cell.CellPool;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Capacity;
@@ -62,6 +63,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final IsolationSource isolation;
   private final CpuPriority priority;
   private final Cgroups cgroups;
+  private final LeaseTimer lease;
   private final Executor loop;
   private final Log log;
   private final HiddenPaths hidden;
@@ -107,6 +109,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     this.isolation = isolation;
     priority = CpuPriority.find(log);
     cgroups = useCgroups ? Cgroups.ofPeer(priority, log) : Cgroups.NONE;
+    lease = new LeaseTimer(cgroups.canFreeze());
     this.log = log;
     this.config = config;
     this.loop = loop;
@@ -206,7 +209,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     Attempt(Launch launch) {
       output = outputs.create(launch);
-      run = new CommandRun(launch, output, ProcessRunner.this::answer, files, images);
+      run = new CommandRun(launch, lease, output, ProcessRunner.this::answer, files, images);
     }
 
     Attempt begin() {
@@ -247,6 +250,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       run.keptOutput(outputs.offer(output, exit, files));
       answer(() -> onExit.accept(run.timed(exit)));
     }
+  }
+
+  @Override
+  public void renewLease(long forMicros) {
+    lease.renew(TimeUnit.MICROSECONDS.toNanos(forMicros));
   }
 
   @Override
@@ -355,7 +363,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     Launcher ready = launcher;
     if (ready == null) {
-      var means = new CellMaker.Means(isolation.find(), priority, cgroups);
+      var means = new CellMaker.Means(isolation.find(), priority, cgroups, lease);
       lacksNamespaces = means.isolation() != Isolation.NAMESPACES;
       CellMaker cellMaker = new CellMaker(config, memoryMb, lastResortMb, means, hidden, log);
       ready =
@@ -416,6 +424,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     if (last != null) {
       last.close();
     }
+    lease.close();
   }
 
   private static ThreadFactory threads(String name) {

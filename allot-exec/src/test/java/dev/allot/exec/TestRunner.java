@@ -15,7 +15,9 @@ import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.TaskLimits;
 import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.limit.Cgroup;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
@@ -222,6 +224,35 @@ public final class TestRunner implements AutoCloseable {
 
   public String printed(Started task) {
     return new String(read(task, 0).bytes(), UTF_8);
+  }
+
+  /** Lets the lease run out, and waits until the kernel has frozen this runner's cells. */
+  public void lapse() throws InterruptedException {
+    runner.renewLease(1);
+    await(TestRunner::anyTaskIsFrozen);
+  }
+
+  private static boolean anyTaskIsFrozen() {
+    for (long pid : ProcessTree.descendants(ProcessHandle.current().pid())) {
+      try {
+        List<String> groups = Files.readAllLines(Path.of("/proc/" + pid, "cgroup"));
+        Cgroup group = Cgroup.of(Cgroup.UNIFIED, groups, Path.of("/sys/fs/cgroup"));
+        if (group.read("cgroup.events").contains("frozen 1")) {
+          return true;
+        }
+      } catch (IOException _) {
+        // It has ended, or is in the topmost group.
+      }
+    }
+    return false;
+  }
+
+  /** Those of this process's runners. */
+  public static List<ProcessHandle> janitors() {
+    return ProcessHandle.current()
+        .children()
+        .filter(child -> ProcessTree.name(child.pid()).equals("allot-janitor"))
+        .toList();
   }
 
   /** The test's time-out ends a wait that is in vain. */

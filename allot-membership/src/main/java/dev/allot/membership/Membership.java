@@ -106,6 +106,9 @@ public interface Membership {
    */
   boolean inTouch();
 
+  /** For how long that stays true if nothing more is heard. It is not positive once it is false. */
+  long inTouchForMs();
+
   /** Whether one more failure would stop the pool, until its suspects have been removed. */
   boolean strainedBySuspects();
 

@@ -221,7 +221,11 @@ public final class OwnStanding {
   }
 
   boolean inTouch() {
-    return self.admitted() && self.nowMs() - inTouchAtMs < OUT_OF_TOUCH_MS;
+    return inTouchForMs() > 0;
+  }
+
+  long inTouchForMs() {
+    return self.admitted() ? inTouchAtMs + OUT_OF_TOUCH_MS - self.nowMs() : 0;
   }
 
   List<String> waitingFor() {

@@ -350,7 +350,12 @@ public final class ViewKeeper implements Membership {
 
   @Override
   public boolean inTouch() {
-    return !self.ended() && parts.standing.inTouch();
+    return inTouchForMs() > 0;
+  }
+
+  @Override
+  public long inTouchForMs() {
+    return self.ended() ? 0 : parts.standing.inTouchForMs();
   }
 
   @Override

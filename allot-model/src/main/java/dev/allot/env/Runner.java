@@ -30,6 +30,13 @@ public interface Runner {
     return (speed, onExit) -> start(launch.withSpeed(speed), onExit);
   }
 
+  /**
+   * Lets commands run for this long from now. Then all stand still, with no help from the peer,
+   * until a renewal for more than 0. A host that cannot freeze them kills them a few seconds later,
+   * unless it is called again meanwhile: a caller that renews for 0 has frozen its runs itself.
+   */
+  void renewLease(long forMicros);
+
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 

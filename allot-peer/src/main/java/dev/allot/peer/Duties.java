@@ -68,7 +68,7 @@ final class Duties {
     if (url != null) {
       context.loop().everyMs(TELL_URL_MS, () -> tellOwnUrl(context.self(), url));
     }
-    worker = new Worker(context, runner, router, membership::inTouch, config, accounts);
+    worker = new Worker(context, runner, router, membership::inTouchForMs, config, accounts);
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);

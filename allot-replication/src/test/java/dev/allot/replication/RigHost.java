@@ -255,6 +255,11 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   public void resign() {}
 
   @Override
+  public long inTouchForMs() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean inTouch() {
     throw new UnsupportedOperationException();
   }

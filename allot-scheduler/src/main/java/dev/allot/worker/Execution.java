@@ -273,10 +273,15 @@ final class Execution implements Tenant {
     return TaskRun.launchOf(shard, assignment, devices, limitMb, context.sealer());
   }
 
-  void start(Map<String, List<String>> devices, Runner.@Nullable Prepared prepared) {
+  void start(Map<String, List<String>> devices, Runner.@Nullable Prepared prepared, Lease lease) {
     run =
         new TaskRun(
-            context, runner, assignment, launch(devices), outcome -> onEnd.accept(this, outcome));
+            context,
+            runner,
+            assignment,
+            launch(devices),
+            lease::endsAtMicros,
+            outcome -> onEnd.accept(this, outcome));
     run.start(prepared, ceilingMb, speed, lender);
   }
 

@@ -2,11 +2,12 @@ package dev.allot.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 
 /**
  * Meters a run whose speed changes. It can be read for any moment that has passed, as a peer that
- * was stopped learns late that a command ended.
+ * was stopped learns late that a command ended. It stands still from the end of the run's lease.
  */
 final class RunClock {
   /** Up to this many changes, every reading is exact. */
@@ -20,6 +21,7 @@ final class RunClock {
   /** The oldest first. */
   private List<Reading> changes = new ArrayList<>(1);
 
+  private final LongSupplier leaseEndMicros;
   private int thinAt = THINNED_FROM;
 
   /**
@@ -61,18 +63,29 @@ final class RunClock {
     }
   }
 
-  RunClock(long nowMicros) {
+  RunClock(long nowMicros, LongSupplier leaseEndMicros) {
+    this.leaseEndMicros = leaseEndMicros;
     changes.add(new Reading(nowMicros, 1, false, 0, 0, 0, 0));
   }
 
   void change(long nowMicros, double speed, boolean paused) {
+    followLease(nowMicros);
     changes.add(changes.getLast().then(nowMicros, speed, paused));
     if (changes.size() > thinAt) {
       thin(nowMicros);
     }
   }
 
+  private void followLease(long micros) {
+    Reading last = changes.getLast();
+    long endMicros = Math.max(last.atMicros, leaseEndMicros.getAsLong());
+    if (!last.paused && micros > endMicros) {
+      changes.add(last.then(endMicros, last.speed, true));
+    }
+  }
+
   Reading at(long micros) {
+    followLease(micros);
     Reading last = changes.getLast();
     return micros >= last.atMicros
         ? last.then(micros, last.speed, last.paused)

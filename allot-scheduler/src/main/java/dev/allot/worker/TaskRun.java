@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,7 @@ final class TaskRun {
       Runner runner,
       Assignment assignment,
       Runner.Launch launch,
+      LongSupplier leaseEndMicros,
       Consumer<Outcome> onEnd) {
     this.context = context;
     this.runner = runner;
@@ -101,7 +103,7 @@ final class TaskRun {
     startedAtWallMicros = loop.wallMicros();
     startedAtMicros = loop.nowMicros();
     startedAtMs = startedAtWallMicros / 1000;
-    clock = new RunClock(startedAtMicros);
+    clock = new RunClock(startedAtMicros, sleepMs == null ? leaseEndMicros : () -> Long.MAX_VALUE);
   }
 
   static Runner.Launch launchOf(

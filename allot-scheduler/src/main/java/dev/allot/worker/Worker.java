@@ -18,7 +18,6 @@ import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,7 @@ public final class Worker {
   private final Context context;
   private final Runner runner;
   private final Router router;
-  private final BooleanSupplier inTouch;
+  private final Lease lease;
   private final int slots;
   private final Devices devices;
   private final HostAccounts accounts;
@@ -62,13 +61,13 @@ public final class Worker {
       Context context,
       Runner runner,
       Router router,
-      BooleanSupplier inTouch,
+      LongSupplier inTouchForMs,
       PeerConfig config,
       HostAccounts accounts) {
     this.context = context;
     this.runner = runner;
     this.router = router;
-    this.inTouch = inTouch;
+    lease = new Lease(context.loop(), runner, inTouchForMs);
     this.accounts = accounts;
     slots = config.slots();
     devices = new Devices(config.devices());
@@ -244,7 +243,11 @@ public final class Worker {
 
   /** Catches up with the view, the clock and the tasks' memory. */
   private void review() {
-    boolean lostTouch = !inTouch.getAsBoolean();
+    // After a lapse, tasks are paused for one review even if the peer is in touch again.
+    boolean lostTouch = frozen ? !lease.inTouch() : !lease.holds();
+    if (!lostTouch) {
+      lease.renew();
+    }
     if (lostTouch != frozen) {
       frozen = lostTouch;
       context
@@ -261,6 +264,9 @@ public final class Worker {
     all.forEach(Execution::checkCeiling);
     room.setCeilings();
     pauseOrResume(all);
+    if (frozen) {
+      lease.renew();
+    }
     startHeld();
     boolean refusedLately = context.loop().nowMs() < lenderRefusedUntilMs;
     for (Execution execution : all) {
@@ -283,7 +289,7 @@ public final class Worker {
   private void renew(ShardLink link, List<WorkerMessage.Renewal> renewals) {
     boolean borrows = false;
     // A peer that wakes from a pause reads its mail before it reviews anything.
-    boolean mayStart = !frozen && inTouch.getAsBoolean();
+    boolean mayStart = !frozen && lease.holds();
     for (WorkerMessage.Renewal renewal : renewals) {
       Execution execution = link.executions.get(renewal.claim());
       if (execution != null) {
@@ -418,7 +424,9 @@ public final class Worker {
         execution.assignment,
         () ->
             execution.start(
-                devices.of(execution), preparations.take(execution.shard, execution.assignment)));
+                devices.of(execution),
+                preparations.take(execution.shard, execution.assignment),
+                lease));
   }
 
   private void answer(ShardLink link, WorkerMessage.Check check) {
@@ -505,6 +513,6 @@ public final class Worker {
   }
 
   private boolean takesWork() {
-    return !draining && !frozen && !health.setAside() && inTouch.getAsBoolean() && !cordoned;
+    return !draining && !frozen && !health.setAside() && lease.holds() && !cordoned;
   }
 }

@@ -41,6 +41,24 @@ class TaskRunTest {
   private final List<String> calls = new ArrayList<>();
   private final Map<String, Long> figures = new HashMap<>();
   private Consumer<Runner.Exit> onExit = _ -> {};
+  private long leaseEndMicros = Long.MAX_VALUE;
+
+  @Test
+  void aLapseOfTheLeaseIsNeitherChargedNorPartOfTheTimeLimit() {
+    leaseEndMicros = 2_000_000;
+    TaskRun run = start(COMMAND.toBuilder().timeLimitMs(4_000L).build(), 1);
+    loop.stallMs(12_000);
+    loop.runForMs(0);
+    run.setPaused(true);
+    leaseEndMicros = Long.MAX_VALUE;
+    run.setPaused(false);
+    loop.runForMs(1_000);
+    exit(false, 0, 0);
+
+    assertThat(outcome().exitCode()).isZero();
+    assertThat(outcome().meteredMs()).isEqualTo(3_000);
+    assertThat(outcome().suspendedMs()).isEqualTo(10_000);
+  }
 
   @Test
   void aSleepThatWasOverIsNotSlowedByWhatHappensBeforeThePeerLooks() {
@@ -272,6 +290,7 @@ class TaskRunTest {
             runner(),
             assignment,
             TaskRun.launchOf(0, assignment, Map.of(), 100, Sealer.NONE),
+            () -> leaseEndMicros,
             outcomes::add);
     run.start(null, 100, speed, LENDER);
     return run;

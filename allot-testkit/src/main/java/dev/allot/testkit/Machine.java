@@ -6,6 +6,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Environment;
 import dev.allot.env.Mutation;
 import dev.allot.env.Network;
+import dev.allot.env.Runner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,6 +23,7 @@ public final class Machine {
   private final Traffic traffic = new Traffic();
   private final Commands commands = new Commands();
   private @Nullable Endpoint endpoint;
+  private @Nullable SimulatedRunner runner;
   private boolean poweredOff;
   private long wallOffsetMicros;
 
@@ -61,6 +63,11 @@ public final class Machine {
     return commands;
   }
 
+  /** The commands that are neither frozen nor over, whatever its process knows of them. */
+  public List<Runner.Launch> actingCommands() {
+    return endpoint == null || runner == null ? List.of() : runner.acting();
+  }
+
   public Traffic traffic() {
     return traffic;
   }
@@ -70,13 +77,14 @@ public final class Machine {
     checkState(endpoint == null, "%s already runs a process", this);
     ProcessLoop loop = new ProcessLoop(world, this);
     Endpoint network = new Endpoint(world, this, loop);
+    runner = new SimulatedRunner(loop, commands);
     Environment environment =
         new Environment(
             loop,
             network,
             new SimulatedStore(disk, loop),
             new SimulatedStateFile(disk, loop),
-            new SimulatedRunner(loop, commands),
+            runner,
             random.split(),
             new ObservedTrace(world, this));
     poweredOff = false;

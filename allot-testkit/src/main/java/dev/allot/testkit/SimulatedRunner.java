@@ -13,7 +13,9 @@ import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.spec.FileSpec;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,8 @@ final class SimulatedRunner implements Runner {
 
   private final Loop loop;
   private final Commands commands;
+  private final Set<Command> live = new LinkedHashSet<>();
+  private long leaseEndMicros = Long.MAX_VALUE;
 
   SimulatedRunner(Loop loop, Commands commands) {
     this.loop = loop;
@@ -55,6 +59,8 @@ final class SimulatedRunner implements Runner {
 
   private Run spawn(Launch launch, long preparedMicros, double speed, Consumer<Exit> onExit) {
     Command run = command(launch, onExit);
+    run.launch = launch;
+    live.add(run);
     run.advance(preparedMicros);
     commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
     run.setSpeed(speed);
@@ -136,6 +142,23 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
+  public void renewLease(long forMicros) {
+    boolean lapsed = loop.nowMicros() >= leaseEndMicros;
+    if (lapsed && forMicros == 0) {
+      return;
+    }
+    List<Command> held = lapsed ? List.copyOf(live) : List.of();
+    held.forEach(command -> command.change(() -> {}));
+    leaseEndMicros = loop.nowMicros() + forMicros;
+    held.forEach(command -> command.change(() -> {}));
+  }
+
+  /** The commands that could act at this moment, also if their peer is stopped. */
+  List<Launch> acting() {
+    return live.stream().filter(Command::acts).map(run -> requireNonNull(run.launch)).toList();
+  }
+
+  @Override
   public void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused) {
     List<String> refused = accounts.stream().filter(commands.refusedAccounts::contains).toList();
     loop.afterMicros(0, () -> onRefused.accept(refused));
@@ -182,6 +205,7 @@ final class SimulatedRunner implements Runner {
     private final LongSupplier useMb;
     private final boolean computes;
     private long beganAtMicros = loop.nowMicros() + SPAWN_MICROS;
+    private @Nullable Launch launch;
     private int code;
     private double remainingMicros;
     private double keptFromCpuMicros;
@@ -309,9 +333,22 @@ final class SimulatedRunner implements Runner {
       return code == KILLED_EXIT_CODE ? 1 : frozen ? 0 : computes ? speed : 1;
     }
 
+    /** A command that is being killed needs no lease. */
+    private boolean lapsed() {
+      return loop.nowMicros() >= leaseEndMicros && code != KILLED_EXIT_CODE;
+    }
+
+    boolean acts() {
+      return !frozen
+          && !lapsed()
+          && code != KILLED_EXIT_CODE
+          && remainingMicros - ranSinceChangeMicros() * pace() >= 1;
+    }
+
     private double ranSinceChangeMicros() {
-      double passedMicros = (double) (loop.nowMicros() - sinceMicros);
-      return Math.clamp(remainingMicros / Math.max(pace(), 1e-9), 0, passedMicros);
+      long untilMicros = lapsed() ? Math.max(sinceMicros, leaseEndMicros) : loop.nowMicros();
+      return Math.clamp(
+          remainingMicros / Math.max(pace(), 1e-9), 0, (double) (untilMicros - sinceMicros));
     }
 
     private double keptSinceChangeMicros() {
@@ -327,14 +364,15 @@ final class SimulatedRunner implements Runner {
       double ranMicros = ranSinceChangeMicros();
       keptFromCpuMicros += keptSinceChangeMicros();
       sinceMicros = loop.nowMicros();
-      remainingMicros -= ranMicros * pace() + (passedMicros - ranMicros);
+      remainingMicros -= ranMicros * pace();
+      remainingMicros -= remainingMicros < 1 ? passedMicros - ranMicros : 0;
       change.run();
       if (exit != null) {
         exit.cancel();
       }
       boolean due = remainingMicros < 1;
       exit =
-          ended || (!due && pace() == 0)
+          ended || (!due && (pace() == 0 || lapsed()))
               ? null
               : loop.afterMicros(
                   storing
@@ -344,11 +382,16 @@ final class SimulatedRunner implements Runner {
     }
 
     private void end() {
+      if (remainingMicros >= 1 && !storing) {
+        // The lease has lapsed since its end was timed.
+        return;
+      }
       storing = collects && commands.storeHangs && !killed;
       if (storing) {
         return;
       }
       ended = true;
+      live.remove(this);
       onExit.accept(
           new Exit(
               code,

@@ -2,7 +2,9 @@ package dev.allot.exec.cell;
 
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.JanitorWatch;
 import dev.allot.exec.host.Keyrings;
+import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.host.Zygote;
 import dev.allot.exec.isolation.Confinement;
@@ -47,7 +49,8 @@ public final class CellMaker implements AutoCloseable {
   private static final Path LANDLOCK_CELLS = Path.of(HiddenPaths.REGISTRY + "-cells");
 
   /** What a host offers. */
-  public record Means(Isolation isolation, CpuPriority priority, Cgroups parents) {}
+  public record Means(
+      Isolation isolation, CpuPriority priority, Cgroups parents, LeaseTimer lease) {}
 
   private final Isolation isolation;
   private final FilePlans plans;
@@ -111,7 +114,8 @@ public final class CellMaker implements AutoCloseable {
       Janitor.removeAbandoned(groups.siblings(groupPrefix));
       review();
       groups.limitProcesses(Capacity.lastResortProcesses(hostProcesses, slots));
-      zygote = Zygote.start(janitor.command());
+      zygote =
+          Zygote.start(new JanitorWatch(means.lease(), groups.freezerOfAll(), janitor.command()));
     } catch (IOException e) {
       janitor.clean(List::of);
       throw e;

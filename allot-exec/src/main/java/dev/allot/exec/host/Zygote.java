@@ -1,11 +1,13 @@
 package dev.allot.exec.host;
 
+import static dev.allot.exec.host.JanitorWatch.END_SIGNAL;
 import static dev.allot.exec.linux.Linux.SIGSET_BYTES;
 import static dev.allot.exec.linux.Linux.SIG_SETMASK;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
@@ -20,15 +22,13 @@ import java.util.concurrent.Executors;
 
 /**
  * The process that cells are forked from. It ends with the peer, however that comes, and the kernel
- * then kills the cells. Its parent inherits whatever is left, and becomes the {@code Janitor}.
+ * then kills the cells. Its parent holds their lease meanwhile, inherits whatever is left, and
+ * becomes the {@code Janitor}.
  */
 public final class Zygote implements AutoCloseable {
   private static final int SIGNALS = 64;
   private static final long SIG_IGN = 1;
   private static final int WAIT_FOR_CLONES = 0x40000000;
-
-  /** Tells the janitor that the zygote or the peer has ended. Nobody sends this one by habit. */
-  private static final int END_SIGNAL = 60;
 
   private final Proxy proxy;
   private final long janitorPid;
@@ -42,8 +42,14 @@ public final class Zygote implements AutoCloseable {
     this.janitorPid = janitorPid;
   }
 
-  /** With no words for a janitor, nothing cleans up. */
-  public static Zygote start(List<String> janitor) throws IOException {
+  /** Starts one to see what the host allows. It has no lease, and nothing cleans up after it. */
+  public static Zygote startTrial() throws IOException {
+    try (LeaseTimer endless = new LeaseTimer(false)) {
+      return start(new JanitorWatch(endless, null, List.of()));
+    }
+  }
+
+  public static Zygote start(JanitorWatch janitor) throws IOException {
     Architecture.requireSupported();
     // A killed peer keeps its descriptors while any thread is stuck on a disk. But the kernel tells
     // a child when the thread that started it ends, and this thread does nothing else.
@@ -53,14 +59,18 @@ public final class Zygote implements AutoCloseable {
     try {
       CallList list = new CallList();
       leavePeer(list, first.pid());
+      Descriptor lease = janitor.addTakeLease(list);
       CallList.Label parent = new CallList.Label();
       CallList.Call fork = list.call(Syscall.CLONE, END_SIGNAL).require("fork").ifGreater(parent);
+      janitor.addDropLease(list);
+      // No cell may run with nobody to hold its lease.
+      list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, Linux.SIGKILL);
       list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-zygote"));
       CallList.Call pid = list.call(Syscall.GETPID);
       list.end().then(CallList.Label.IDLE);
       list.mark(parent);
       becomeJanitor(list, fork, janitor);
-      return new Zygote(first.succeededBy(first.run(list).of(pid)), first.pid(), lifeline);
+      return new Zygote(first.succeededBy(first.run(list, lease).of(pid)), first.pid(), lifeline);
     } catch (IOException e) {
       Kernel.signal(first.pid(), Linux.SIGKILL);
       new Zygote(first, first.pid(), lifeline).close();
@@ -99,25 +109,14 @@ public final class Zygote implements AutoCloseable {
     list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-janitor"));
   }
 
-  private static void becomeJanitor(CallList list, CallList.Call fork, List<String> janitor) {
+  private static void becomeJanitor(CallList list, CallList.Call fork, JanitorWatch janitor) {
     list.call(Syscall.CLOSE, CallList.CONNECTION);
-    CallList.Label waiting = new CallList.Label();
-    list.mark(waiting);
-    list.call(Syscall.RT_SIGTIMEDWAIT, list.words(1L << (END_SIGNAL - 1)), 0, 0, SIGSET_BYTES)
-        .ifLess(waiting);
+    janitor.addHoldLease(list);
     list.call(Syscall.KILL, 0, Linux.SIGKILL).argumentFrom(0, fork.result());
     list.call(Syscall.WAIT4, 0, 0, WAIT_FOR_CLONES).argumentFrom(0, fork.result());
     // Each further thread of the peer that ends sends it again.
     list.call(Syscall.RT_SIGACTION, END_SIGNAL, list.words(SIG_IGN, 0, 0, 0), 0, SIGSET_BYTES);
-    if (!janitor.isEmpty()) {
-      for (int stream = 0; stream < 3; stream++) {
-        list.open(list.text("/dev/null"), Linux.O_RDWR);
-      }
-      list.call(Syscall.RT_SIGPROCMASK, SIG_SETMASK, list.words(0), 0, SIGSET_BYTES);
-      int variables = list.texts(List.of("LC_ALL=C.UTF-8"));
-      list.call(Syscall.EXECVE, list.text(janitor.getFirst()), list.texts(janitor), variables);
-    }
-    list.call(Syscall.EXIT_GROUP, 0);
+    janitor.addCleanUp(list);
   }
 
   public synchronized Proxy fork(int cloneFlags) throws IOException {

@@ -5,7 +5,6 @@ import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Proxy;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What keeps a host's tasks apart. */
@@ -19,7 +18,7 @@ public enum Isolation {
   /** The strongest that this host offers. If it has none, throws with the system's reasons. */
   public static Isolation best() throws IOException {
     // Without a zygote, no kind of isolation is to blame.
-    Zygote.start(List.of()).close();
+    Zygote.startTrial().close();
     String noNamespaces = NAMESPACES.problem();
     if (noNamespaces == null) {
       return NAMESPACES;
@@ -48,7 +47,7 @@ public enum Isolation {
   }
 
   private static void tryNamespaces() throws IOException {
-    try (Zygote zygote = Zygote.start(List.of())) {
+    try (Zygote zygote = Zygote.startTrial()) {
       try (Proxy first = zygote.fork(Namespaces.CLONE_FLAGS)) {
         CallList list = new CallList();
         Namespaces.create(list);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import dev.allot.exec.host.Folders;
+import dev.allot.exec.host.JanitorWatch;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.log.Log;
 import java.io.IOException;
@@ -111,6 +112,21 @@ public record Cgroups(
       (cpu.unified() ? cpu : cpu.parent()).setWeight(CORE_SHARES * slots * coresPerSlot);
     }
     return coresPerSlot;
+  }
+
+  public boolean canFreeze() {
+    return freezer != null || oldFreezer != null;
+  }
+
+  /** What freezes all below these groups, if anything. */
+  public JanitorWatch.@Nullable Freezer freezerOfAll() {
+    if (freezer != null) {
+      return new JanitorWatch.Freezer(freezer.folder().resolve("cgroup.freeze"), "1", "0");
+    }
+    return oldFreezer == null
+        ? null
+        : new JanitorWatch.Freezer(
+            oldFreezer.folder().resolve(Cgroup.OLD_FREEZER_STATE), "FROZEN", "THAWED");
   }
 
   void enableControllers() throws IOException {

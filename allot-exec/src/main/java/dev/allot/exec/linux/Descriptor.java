@@ -108,6 +108,19 @@ public final class Descriptor implements AutoCloseable {
         check("eventfd", syscall(Syscall.EVENTFD2, 0, Linux.O_CLOEXEC | Linux.O_NONBLOCK)));
   }
 
+  /** Is readable from its expiry until it is read or {@link #expireIn set} again. */
+  public static Descriptor timer() throws IOException {
+    return of("timerfd", syscall(Syscall.TIMERFD_CREATE, Linux.CLOCK_MONOTONIC, Linux.O_CLOEXEC));
+  }
+
+  public void expireIn(long nanos) {
+    long second = TimeUnit.SECONDS.toNanos(1);
+    // Zero would mean never.
+    long wait = Math.max(1, nanos);
+    Libc.buffer().putLong(0).putLong(0).putLong(wait / second).putLong(wait % second);
+    syscall(Syscall.TIMERFD_SETTIME, number, 0, Libc.bufferAddress());
+  }
+
   /** A file in memory that nobody can change. */
   public static Descriptor sealed(String name, byte[] content) throws IOException {
     return seal(createInMemory(name, 0), content);

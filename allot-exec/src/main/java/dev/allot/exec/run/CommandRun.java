@@ -17,6 +17,7 @@ import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.CannotRun;
+import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.image.ImageFailure;
 import dev.allot.exec.image.ImageLease;
@@ -51,7 +52,7 @@ public final class CommandRun implements Runner.Run {
   private final @Nullable FileSupply files;
   private final @Nullable PeerImages images;
   private final DesiredState desired = new DesiredState();
-  private final RunTimes times = new RunTimes();
+  private final RunTimes times;
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile boolean evicted;
@@ -67,10 +68,12 @@ public final class CommandRun implements Runner.Run {
 
   public CommandRun(
       Runner.Launch launch,
+      LeaseTimer leaseTimer,
       RunOutput output,
       Executor loop,
       @Nullable FileSupply files,
       @Nullable PeerImages images) {
+    times = new RunTimes(leaseTimer);
     this.images = images;
     this.files = files;
     this.launch = launch;

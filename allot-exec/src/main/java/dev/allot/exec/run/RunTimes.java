@@ -1,6 +1,7 @@
 package dev.allot.exec.run;
 
 import dev.allot.exec.cell.Spawn;
+import dev.allot.exec.host.LeaseTimer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ final class RunTimes {
   /** A look that is later than this shows that the peer stood still. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private final LeaseTimer lease;
   private final Wait blocked = new Wait();
   private final Wait frozen = new Wait();
   private long askedAtNanos = System.nanoTime();
@@ -27,10 +29,15 @@ final class RunTimes {
   private long backAtNanos;
   private boolean began;
   private boolean launched;
+  private long lapsedNanos;
   private long fetchNanos;
   private boolean storing;
   private boolean suspended;
   private long suspendedAtNanos;
+
+  RunTimes(LeaseTimer lease) {
+    this.lease = lease;
+  }
 
   /** Its time so far went into fetching its files. That is charged, but outside its time limit. */
   synchronized void fetched() {
@@ -102,13 +109,17 @@ final class RunTimes {
    */
   synchronized void look(long waitNanos, boolean leftFrozen, long stalledNanos) {
     long now = System.nanoTime();
-    if (!leftFrozen && now - lookedAtNanos - waitNanos > LATE_NANOS) {
-      blocked.beginAbsence(now);
-      frozen.beginAbsence(now);
+    // The worker's clock leaves a lapse of the lease out already.
+    long lapseNanos = leftFrozen ? 0 : lease.lapsedNanosSince(lookedAtNanos);
+    lapsedNanos += lapseNanos;
+    long untilNanos = now - lapseNanos;
+    if (!leftFrozen && untilNanos - lookedAtNanos - waitNanos > LATE_NANOS) {
+      blocked.beginAbsence(untilNanos);
+      frozen.beginAbsence(untilNanos);
       leftAtNanos = lookedAtNanos;
-      backAtNanos = now;
+      backAtNanos = untilNanos;
     } else if (!leftFrozen && stalledNanos > 0) {
-      blocked.add(Math.min(stalledNanos, now - lookedAtNanos), now);
+      blocked.add(Math.min(stalledNanos, untilNanos - lookedAtNanos), now);
     }
     lookedAtNanos = now;
   }
@@ -122,6 +133,11 @@ final class RunTimes {
   synchronized void frozenSince(long atNanos) {
     blocked.since(atNanos);
     frozen.since(atNanos);
+  }
+
+  /** For how long only a lapse of the lease has held it still. */
+  synchronized long lapsedNanos() {
+    return lapsedNanos + lease.lapsedNanosSince(lookedAtNanos);
   }
 
   synchronized long heldUpAgoMicros() {

@@ -268,7 +268,8 @@ final class Supervision {
   private long followGrace(boolean stoodStill) throws IOException {
     long lostNanos =
         TimeUnit.MILLISECONDS.toNanos(cpu.keptFromCpuMs())
-            + TimeUnit.MICROSECONDS.toNanos(times.heldUpMicros());
+            + TimeUnit.MICROSECONDS.toNanos(times.heldUpMicros())
+            + times.lapsedNanos();
     long leftNanos = grace.advance(stoodStill, lostNanos);
     // An unread reply may tell that they have ended, or have been waiting for the peer.
     if (leftNanos <= 0 && Descriptor.poll(0, cell.first().connection()) == 0) {

@@ -7,17 +7,15 @@ import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.host.Folders;
+import dev.allot.exec.limit.Cgroup;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An attempt that begins after a later one must not reach that one's file. */
 class StaleAttemptTest extends RunnerCase {
@@ -42,17 +40,20 @@ class StaleAttemptTest extends RunnerCase {
   }
 
   @Test
-  @ExpectedToFail("N6: no machine can close another's descriptor")
-  void oneThatRunsAlreadyAppendsNoMore() {
+  void oneThatRunsAlreadyAppendsNoMore() throws Exception {
+    assumeCgroup(Cgroup.UNIFIED);
     String script =
         "if [ $ALLOT_ATTEMPT = 1 ]; then touch began; until [ -s out ]; do sleep 0.01; done; fi; echo $ALLOT_ATTEMPT";
     task.append(true).command(List.of("timeout", "20", "sh", "-c", script));
-    CompletableFuture<Void> first = CompletableFuture.runAsync(() -> run(1));
-    while (!first.isDone() && !Files.exists(out.resolveSibling("began"))) {
-      LockSupport.parkNanos(1_000_000);
+    try (var silent = new TestRunner(folder.resolve("pool/silent"), means())) {
+      TestRunner.Started first = silent.start(launch(1));
+      TestRunner.await(() -> Files.exists(out.resolveSibling("began")));
+      silent.lapse();
+      run(2);
+      Thread.sleep(300);
+      first.run().kill();
+      first.exit().join();
     }
-    run(2);
-    first.join();
 
     assertThat(out).hasContent("2");
   }
@@ -73,7 +74,11 @@ class StaleAttemptTest extends RunnerCase {
   }
 
   private void run(int attempt) {
+    peer.start(launch(attempt)).exit().join();
+  }
+
+  private Runner.Launch launch(int attempt) {
     TaskSpec spec = TaskSpec.of(task.build());
-    peer.start(Runner.Launch.of("7-1", 0, attempt, spec, 1, Map.of(), 1, null, 256)).exit().join();
+    return Runner.Launch.of("7-1", 0, attempt, spec, 1, Map.of(), 1, null, 256);
   }
 }

@@ -117,11 +117,22 @@ public final class RunCheck implements Observer {
     }
     if (!story.runs.isEmpty()) {
       repeatedRuns++;
+      checkLeases(taskId, run);
     }
     story.runs.add(run);
     running.put(new Attempt(taskId, attempt), run);
     occupy(machine, run);
     checkCaps(run);
+  }
+
+  private void checkLeases(String taskId, TaskStory.Run run) {
+    for (Machine other : pool.world().machines()) {
+      ONE_RESULT.require(
+          other.actingCommands().stream().noneMatch(launch -> launch.taskId().equals(taskId)),
+          "%s starts while another attempt goes on at %s",
+          run,
+          other);
+    }
   }
 
   @Override

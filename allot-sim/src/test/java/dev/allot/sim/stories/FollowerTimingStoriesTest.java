@@ -19,7 +19,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A result comes before its task has stopped, or expires before all have heard of it. */
 class FollowerTimingStoriesTest {
@@ -98,19 +97,22 @@ class FollowerTimingStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N23: a peer that stalls until it is removed cannot be told from a dead one")
   void aCleanUpDoesNotOverlapATaskOfAStalledPeer() {
     stage.submit(
         1,
         PipelineStage.failing("j").command(List.of("sleep", "600")).needs(List.of("far")).build());
     stage.submit(1, sleep("tidy", 600_000).afterAny(List.of("j")).build());
     stage.world.runForMs(1_000);
-    runsOf(stage, "j").getFirst().machine().pause();
+    Machine stalled = runsOf(stage, "j").getFirst().machine();
+    stalled.pause();
 
     PipelineStage.cancel(stage, "j");
-    stage.world.runForMs(30_000);
+    assertThat(stalled.actingCommands()).hasSize(1);
+    assertThat(stage.world.runUntil(() -> !runsOf(stage, "tidy").isEmpty(), 30_000)).isTrue();
 
-    assertThat(stage.running()).hasSize(1);
+    assertThat(stalled.actingCommands()).isEmpty();
+    stalled.resume();
+    assertThat(stage.world.runUntil(() -> !stalled.actingCommands().isEmpty(), 30_000)).isFalse();
   }
 
   @ParameterizedTest

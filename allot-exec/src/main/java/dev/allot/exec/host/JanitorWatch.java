@@ -1,0 +1,92 @@
+package dev.allot.exec.host;
+
+import static dev.allot.exec.linux.Linux.SIGSET_BYTES;
+
+import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Syscall;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the janitor does while its peer lives, and what it runs afterwards. It alone freezes and
+ * thaws the group of all cells, so no late freeze can overtake a thaw.
+ *
+ * @param freezer null if there is none, and a lapse then ends every cell
+ * @param cleaner the words of the program that cleans up, if any
+ */
+public record JanitorWatch(LeaseTimer lease, @Nullable Freezer freezer, List<String> cleaner) {
+  /** Tells the janitor that the zygote or the peer has ended. Nobody sends this one by habit. */
+  static final int END_SIGNAL = 60;
+
+  /** No event tells that a timer has been set again. */
+  private static final long LAPSED_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int TIMER = CallList.CONNECTION + 1;
+  private static final int ENDS = TIMER + 1;
+  private static final int POLLIN = 1;
+
+  /** The file that freezes a cgroup and all below it, and the words for that. */
+  public record Freezer(Path file, String frozen, String thawed) {}
+
+  /** Adds the calls that take the descriptor which this returns. */
+  Descriptor addTakeLease(CallList list) throws IOException {
+    list.receive(1);
+    list.keepAs(TIMER);
+    list.call(Syscall.SIGNALFD4, -1, list.words(1L << (END_SIGNAL - 1)), SIGSET_BYTES)
+        .require("signalfd");
+    list.keepAs(ENDS);
+    return lease.descriptor();
+  }
+
+  /** Whoever had the timer could lengthen the lease. */
+  void addDropLease(CallList list) {
+    list.call(Syscall.CLOSE, TIMER);
+    list.call(Syscall.CLOSE, ENDS);
+  }
+
+  /** Adds the calls that hold the lease. They go on to the next once the cells must end. */
+  void addHoldLease(CallList list) {
+    CallList.Label held = new CallList.Label();
+    CallList.Label lapsed = new CallList.Label();
+    CallList.Label over = new CallList.Label();
+    int ends = list.integers(ENDS, POLLIN);
+    int timer = list.integers(TIMER, POLLIN);
+    int atOnce = list.words(0, 0);
+    list.mark(held);
+    list.call(Syscall.PPOLL, list.integers(ENDS, POLLIN, TIMER, POLLIN), 2).ifLess(held);
+    if (freezer != null) {
+      list.call(Syscall.PPOLL, ends, 1, atOnce).ifGreater(over);
+      list.write(freezer.file(), freezer.frozen()).forEach(call -> call.ifLess(over));
+      list.mark(lapsed);
+      list.call(
+              Syscall.RT_SIGTIMEDWAIT,
+              list.words(1L << (END_SIGNAL - 1)),
+              0,
+              list.words(0, LAPSED_LOOK_NANOS),
+              SIGSET_BYTES)
+          .ifGreater(over);
+      list.call(Syscall.PPOLL, timer, 1, atOnce).ifLess(lapsed).ifGreater(lapsed);
+      list.write(freezer.file(), freezer.thawed()).forEach(call -> call.ifLess(over));
+      list.call(Syscall.GETPID).then(held);
+    }
+    list.mark(over);
+  }
+
+  /** Adds the janitor's last calls. */
+  void addCleanUp(CallList list) {
+    if (!cleaner.isEmpty()) {
+      for (int stream = 0; stream < 3; stream++) {
+        list.open(list.text("/dev/null"), Linux.O_RDWR);
+      }
+      list.call(Syscall.RT_SIGPROCMASK, Linux.SIG_SETMASK, list.words(0), 0, SIGSET_BYTES);
+      int variables = list.texts(List.of("LC_ALL=C.UTF-8"));
+      list.call(Syscall.EXECVE, list.text(cleaner.getFirst()), list.texts(cleaner), variables);
+    }
+    list.call(Syscall.EXIT_GROUP, 0);
+  }
+}
