@@ -810,6 +810,40 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Upgrade"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/resume:
+    get:
+      operationId: pause
+      summary: Says how the pool has gone back in time, if it waits to be resumed. GET /v1/jobs lists the jobs that would go on.
+      responses:
+        "200":
+          description: The pause.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Pause"}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: resume
+      summary: Lets the pool start tasks and take teams' tokens again. It is a conflict while a restore is unfinished, or if the pool has gone back again since the pause was read.
+      parameters:
+        - $ref: "#/components/parameters/revision"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [pause]
+              properties:
+                pause: {type: integer, description: The id of the pause that the caller has read.}
+                first_job_id: {type: integer, minimum: 1, description: "Job ids go on from here. It must be above every id that the pool ever gave, and a shard that has a job with such an id keeps its own numbers."}
+                min_fence: {type: integer, minimum: 1, maximum: 2000000000, description: The least ALLOT_FENCE for the tasks that went back.}
+      responses:
+        "200":
+          description: The state after it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Pause"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/forget:
     post:
       operationId: forget
@@ -1649,6 +1683,23 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Peers.Peer"}
           description: The members that take no new tasks, and the peers that died in the last day.
+    Pause:
+      type: object
+      required: [id, setbacks, tokens]
+      properties:
+        id: {type: integer, description: It changes whenever the pool goes back in time.}
+        setbacks:
+          type: array
+          description: Empty unless the pool waits to be resumed.
+          items:
+            type: object
+            required: [cause, shards, at_ms]
+            properties:
+              cause: {type: string, enum: [restore, refill, refound, recover, recover_shard]}
+              shards: {type: array, items: {type: integer}, description: Empty if the cause concerns the whole pool.}
+              since_ms: {type: integer, description: "Where the lost span begins, if the pool can tell."}
+              at_ms: {type: integer, description: Where it ends.}
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}, description: Those that are suspended.}
     Upgrade:
       type: object
       required: [level, releases]

@@ -264,6 +264,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="AllotPeerNotReady"}', value: 1}
 
+  - name: the pool waits to be resumed
+    interval: 15s
+    input_series:
+      - series: 'allot_awaits_resume{job="allot", instance="a"}'
+        values: 0x4 1x20 0x16
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="AllotAwaitsResume"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+
   - name: the whole pool stops
     interval: 15s
     input_series:

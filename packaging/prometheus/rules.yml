@@ -109,6 +109,14 @@ groups:
           summary: Shard {{ $labels.shard }} has not acted on a view that is over a minute old.
           description: Restart the shard's owner, which is its first replica in `allot status --json`.
 
+      - alert: AllotAwaitsResume
+        expr: max by (job) (allot_awaits_resume) == 1
+        for: 1m
+        labels: {severity: critical, promise: recovery}
+        annotations:
+          summary: The pool has gone back in time, and starts no task.
+          description: Run `allot resume` to see what it has forgotten, and then again with `--yes`.
+
       # A peer that has never joined cannot check the token, so its scrape fails.
       # One that was drained may stay a target: Prometheus keeps the last list of a URL that fails.
       - alert: AllotPeerNotReady

@@ -23,9 +23,16 @@ def back_up(peer: Peer) -> None:
     shutil.copytree(peer.data, peer.data.with_name("backup"), ignore=scratch)
 
 
-def roll_back(peer: Peer) -> None:
+def copy_back(peer: Peer) -> None:
     wipe(peer)
     peer.data.with_name("backup").rename(peer.data)
+
+
+def roll_back(peer: Peer) -> None:
+    """As a snapshot of the whole disk would, which leaves the peer no sign of it."""
+    copy_back(peer)
+    for mark in (peer.data / "state").glob("born-*"):
+        mark.unlink()
 
 
 def largest(peer: Peer, pattern: str) -> Path:

@@ -88,6 +88,7 @@ def live_backup(stage: Stage) -> None:
         stage.require("backup", "cut short or damaged" in tried.stderr, f"it is refused: {tried}")
     restored = pool.allot("restore", str(file), *there)
     stage.require("backup", restored.returncode == 0, f"it is restored: {restored}")
+    stage.resume(copies[0], "restored from a backup")
 
     after, ledger = _at_rest(stage, copies[1])
     pool.kill(*copies)
@@ -139,6 +140,7 @@ def shard_refilled(stage: Stage) -> None:
     done = pool.allot(*refill, "--yes")
     stage.require("backup", done.returncode == 0, f"it is refilled: {done}")
     stage.recorder.mark("refilled")
+    stage.resume(survivor, "refilled from a backup")
     pool.heal()
 
     after, ledger = _at_rest(stage, survivor)

@@ -191,6 +191,7 @@ def torn_logs(stage: Stage) -> None:
     stage.require("operator", forced.returncode == 0, f"allot recover works: {forced.stderr}")
     stage.recorder.mark("forced", lanes=["last"])
     stage.load.forget(["last"])
+    stage.resume(stage.pool.peers[0], "recovered by force")
     stage.pool.await_health()
     stage.apply(with_settings(TORN_TREE, "held", paused=False))
 

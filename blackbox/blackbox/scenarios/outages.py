@@ -142,6 +142,9 @@ def _force_shards(stage: Stage, survivor: Peer) -> None:
     for shard in stuck:
         body = {"shard": shard, "confirm": True}
         stage.pool.client.call(survivor.url, "POST", "/v1/recover", body)
+    wait_until(lambda: not down(), HEAL_S)
+    if stuck or "allot resume" in str(status["waiting_for"]):
+        stage.resume(survivor, "recovered by force")
 
 
 def _force(stage: Stage, survivor: Peer) -> None:

@@ -42,7 +42,7 @@ def key_replaced(stage: Stage) -> None:
 
 @scenario(peers=3)
 def backup_restored(stage: Stage) -> None:
-    """All data folders are copied, work goes on, and the copies are put back."""
+    """All data folders are copied, work goes on, and the copies are put back and refounded."""
     pool = stage.pool
     pool.found(pool.peers)
     stage.recorder.mark("unrecorded", lane="batch")
@@ -59,7 +59,14 @@ def backup_restored(stage: Stage) -> None:
     run("after")
     pool.kill(*pool.peers)
     for peer in pool.peers:
-        disk.roll_back(peer)
+        disk.copy_back(peer)
+    pool.start_serving(*pool.peers)
+    stage.require_log("backup", pool.peers, "allot folder refound")
+    stage.require("backup", not any(map(pool.is_in_touch, pool.peers)), "the copies wait")
+    pool.kill(*pool.peers)
+    pool.allot("folder", "refound", *(str(peer.data) for peer in pool.peers))
+    pool.start_serving(*pool.peers)
+    stage.resume(pool.peers[0], "refounded")
     pool.heal()
     jobs = {job["job"]: job["succeeded"] for job in stage.ask("GET", "/v1/jobs").reply["jobs"]}
     stage.require("backup", jobs == {"before": 50}, f"the pool is as it was then: {jobs}")

@@ -236,6 +236,16 @@ class Stage:
         hosts = " or ".join(peer.host for peer in peers)
         self.require(promise, wait_until(said, 20), f"{hosts} logs /{pattern}/")
 
+    def resume(self, peer: Peer, cause: str) -> None:
+        """Reads how the pool has gone back in time, and lets it go on."""
+        resume = ("resume", "--key", self.pool.key, "--url", peer.url)
+        shown = wait_until(lambda: cause in self.pool.allot(*resume).stdout, HEAL_S)
+        self.require("operator", shown, f"allot resume says that the pool was {cause}")
+        status = self.pool.allot("status", *resume[1:]).stdout
+        self.require("operator", "allot resume" in status, f"it waits for --yes: {status}")
+        done = self.pool.allot(*resume, "--yes")
+        self.require("operator", done.returncode == 0, f"allot resume works: {done.stderr}")
+
     def hold_minority(self, peers: list[Peer], seconds: float) -> None:
         """Waits while `peers` can reach fewer than three disks."""
         since = now()

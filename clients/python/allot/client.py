@@ -420,6 +420,18 @@ class Client:
         """Raises the agreed level, after which no peer can go back."""
         return self._transport.change("POST", "/v1/upgrade/finish", {})
 
+    def pause(self) -> Json:
+        """How the pool has gone back in time, if it waits for `resume`, and its tokens."""
+        return self._get("/v1/resume")
+
+    def resume(
+        self, seen: Json, *, first_job_id: int | None = None, min_fence: int | None = None
+    ) -> None:
+        """Lets the pool start tasks again, unless it has gone back further than `pause` showed."""
+        body = {"pause": seen["id"], "first_job_id": first_job_id, "min_fence": min_fence}
+        given = {name: value for name, value in body.items() if value is not None}
+        self._transport.change("POST", "/v1/resume", given)
+
     def forget(self, disk: str) -> None:
         """Declares the disk with this id lost, so that no shard waits for it."""
         self._transport.change("POST", "/v1/forget", {"disk": disk})

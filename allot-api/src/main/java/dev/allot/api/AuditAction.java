@@ -33,7 +33,9 @@ public enum AuditAction {
   TASK_SIGNAL,
   TASK_REQUEUE,
   PEER_DRAIN,
-  POOL_BACKUP;
+  POOL_BACKUP,
+  POOL_PAUSE,
+  POOL_RESUME;
 
   /** Such as {@code job.cancel}. It is stored, so it never changes. */
   public String word() {

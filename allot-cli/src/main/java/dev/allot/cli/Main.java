@@ -25,6 +25,7 @@ import dev.allot.cli.command.operate.PeerCommand;
 import dev.allot.cli.command.operate.RecoverCommand;
 import dev.allot.cli.command.operate.RestartCommand;
 import dev.allot.cli.command.operate.RestoreCommand;
+import dev.allot.cli.command.operate.ResumeCommand;
 import dev.allot.cli.command.operate.StopCommand;
 import dev.allot.cli.command.operate.StopsCommand;
 import dev.allot.cli.command.operate.TokenCommand;
@@ -109,6 +110,7 @@ public final class Main implements CommandHost, Runnable {
           RecoverCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          ResumeCommand.class,
           AuditCommand.class,
           FolderCommand.class,
           CompletionCommand.class);

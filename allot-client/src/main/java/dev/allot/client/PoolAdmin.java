@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.NewAdminToken;
+import dev.allot.api.Pause;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Resume;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Times;
@@ -146,6 +148,18 @@ public final class PoolAdmin {
       reply = failover.send(Call.post("/v1/recover", new Recovery(shard, confirm, null, null)));
     }
     return reply.body().path("message").asText();
+  }
+
+  /** How the pool has gone back in time, if it waits for {@link #resume}. */
+  public Pause pause() {
+    return failover.send(Call.get("/v1/resume")).as(Pause.class);
+  }
+
+  /**
+   * Lets the pool start tasks again. It is a conflict if it has gone back further than was seen.
+   */
+  public void resume(Resume wanted) {
+    var _ = failover.change(Call.post("/v1/resume", wanted));
   }
 
   private PoolStatus status() {

@@ -8,6 +8,7 @@ import dev.allot.api.Attempt;
 import dev.allot.api.Decimals;
 import dev.allot.api.Explanation;
 import dev.allot.api.Explanation.Cause;
+import dev.allot.api.Pause;
 import dev.allot.api.Task;
 import dev.allot.api.Times;
 import dev.allot.env.PeerId;
@@ -163,6 +164,9 @@ final class Explainer {
   private Explanation explainWait(TaskQueue queue, Lane lane, long ahead) {
     LanePart lanePart = queue.lanePart();
     Shape shape = lanePart.shapeOf(queue);
+    if (view.poolConfig().awaitsResume()) {
+      return new Explanation(Cause.PAUSED, Pause.NOTICE);
+    }
     Lane paused = view.poolConfig().lanes().pauseOn(lane.id());
     if (paused != null) {
       return say(Cause.PAUSED, "Lane %s is paused.", paused.path());

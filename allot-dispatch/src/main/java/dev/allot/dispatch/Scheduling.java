@@ -96,6 +96,7 @@ final class Scheduling {
   /** Call it for each view, and whenever a shard has opened. */
   void follow(View view) {
     Router router = peer.router();
+    pool.setPaused(view.poolConfig().awaitsResume());
     pool.follow(
         view.poolConfig().lanes(),
         pool.ring().next(view.members(), view.shards().sidelined()),

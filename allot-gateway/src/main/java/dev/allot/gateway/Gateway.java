@@ -39,6 +39,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.gateway.backup.BackupCalls;
 import dev.allot.gateway.backup.RestoreCalls;
+import dev.allot.gateway.backup.ResumeCalls;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.gateway.call.WholeViews;
 import dev.allot.gateway.forecast.Forecasts;
@@ -124,6 +125,7 @@ public final class Gateway {
   private final AuditReader auditLog;
   private final BackupCalls backups;
   private final RestoreCalls restores;
+  private final ResumeCalls resumes;
 
   public Gateway(
       Context context,
@@ -163,6 +165,7 @@ public final class Gateway {
     auditLog = new AuditReader(context.loop(), rpc, fresh);
     backups = new BackupCalls(context, router, rpc, fresh, membership);
     restores = new RestoreCalls(context.loop(), router, rpc, fresh, whole, editor);
+    resumes = new ResumeCalls(fresh, editor, TokenCalls::tokensOf);
     peers = new PeerCalls(context.loop(), whole, membership, editor);
     upgrades = new UpgradeCalls(fresh, whole, editor);
     stops = new StopCalls(context.loop(), rpc, fresh, whole, membership, stamps);
@@ -372,6 +375,10 @@ public final class Gateway {
 
   public BackupCalls backups() {
     return backups;
+  }
+
+  public ResumeCalls resumes() {
+    return resumes;
   }
 
   public RestoreCalls restores() {

@@ -13,11 +13,13 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Pause;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Resume;
 import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
@@ -204,6 +206,11 @@ public interface PoolApi {
 
   /** Raises the agreed level for good. It fails as a conflict if a member cannot speak the next. */
   void finishUpgrade(Reply<Upgrade> reply);
+
+  void pause(Reply<Pause> reply);
+
+  /** Ends the pause that the request names, and answers with what is left of any. */
+  void resume(Resume wanted, Reply<Pause> reply);
 
   void peers(Reply<Peers> reply);
 

@@ -19,11 +19,13 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Pause;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Resume;
 import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
@@ -58,17 +60,33 @@ import org.jspecify.annotations.Nullable;
  * whole.
  */
 public final class TeamApi implements PoolApi {
+  /** It passes, so clients that wait for results outlast the pause. */
+  public static final ApiError SUSPENDED =
+      new ApiError(
+          ApiError.Code.UNAVAILABLE,
+          "the pool has gone back in time, and may have forgotten that a token was revoked, so teams' tokens are suspended until its operator has run `allot resume`");
+
   private final PoolApi pool;
   private final String subtree;
   private final boolean readOnly;
   private final Sender sender;
+  private final boolean suspended;
 
   /** The empty subtree is the whole pool. */
   public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender) {
+    this(pool, subtree, readOnly, sender, false);
+  }
+
+  TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender, boolean suspended) {
+    this.suspended = suspended;
     this.pool = pool;
     this.subtree = subtree;
     this.readOnly = readOnly;
     this.sender = sender;
+  }
+
+  public boolean suspended() {
+    return suspended;
   }
 
   public boolean readOnly() {
@@ -377,6 +395,16 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void pause(Reply<Pause> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void resume(Resume wanted, Reply<Pause> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
   public void finishUpgrade(Reply<Upgrade> reply) {
     adminOnly(reply);
   }
@@ -413,7 +441,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public PoolApi onlyIf(Precondition condition) {
-    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender);
+    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender, suspended);
   }
 
   @Override

@@ -145,10 +145,18 @@ public final class TokenCalls {
     }
     PoolConfig.TeamToken token = valid(poolConfig, hash);
     return new TeamApi(
-        pool.onlyIf(new Precondition.Named(later -> valid(later, hash), token.name())),
+        pool.onlyIf(new Precondition.Named(later -> checkChange(later, hash), token.name())),
         token.lane(),
         token.readOnly(),
-        new Sender(token.name(), token.account()));
+        new Sender(token.name(), token.account()),
+        poolConfig.awaitsResume());
+  }
+
+  private void checkChange(PoolConfig poolConfig, String hash) {
+    var _ = valid(poolConfig, hash);
+    if (poolConfig.awaitsResume()) {
+      throw new ApiException(TeamApi.SUSPENDED);
+    }
   }
 
   private PoolConfig.TeamToken valid(PoolConfig poolConfig, String hash) {
@@ -166,7 +174,7 @@ public final class TokenCalls {
     return token;
   }
 
-  private static List<Token> tokensOf(PoolConfig poolConfig) {
+  static List<Token> tokensOf(PoolConfig poolConfig) {
     return poolConfig.tokens().stream().map(TokenCalls::describe).toList();
   }
 

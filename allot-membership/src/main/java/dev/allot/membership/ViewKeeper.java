@@ -40,6 +40,9 @@ public final class ViewKeeper implements Membership {
   private static final String MOVED_OR_COPIED =
       "This data folder was last used on another machine, at another path or under another node id, so this peer waits to be told why. Stop it. If the folder was moved, run `allot folder moved DIR`. If it is a copy, empty it, or found a new pool on the copies with `allot folder refound DIR`. A folder that moves by design needs --node-id.";
 
+  private static final String COPIED_BACK =
+      "This data folder's files are copies, and may be older than what the pool has done since, so this peer waits to be told why. Stop it. If they are the latest, or the other peers go on with their own folders, run `allot folder moved DIR`. If the whole pool is to go back to its copies, run `allot folder refound DIR`.";
+
   private static final String FOLDER_OF_A_STABLE_PEER =
       "This data folder is a stable peer's, and the pool may need it. Start the peer without --worker-only, drain it, and empty the folder first.";
 
@@ -107,6 +110,12 @@ public final class ViewKeeper implements Membership {
     if (self.workerOnly() && stored != null) {
       heldUpBecause = FOLDER_OF_A_STABLE_PEER;
       self.log(FOLDER_OF_A_STABLE_PEER);
+      return;
+    }
+    // A worker's folder holds nothing that could take the pool back.
+    if (self.disk().copiedBack() && !self.workerOnly()) {
+      heldUpBecause = COPIED_BACK;
+      self.log(COPIED_BACK);
       return;
     }
     if (stored != null) {

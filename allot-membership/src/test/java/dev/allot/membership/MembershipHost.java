@@ -194,6 +194,11 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     }
 
     @Override
+    public boolean isCopy() {
+      return false;
+    }
+
+    @Override
     public long busyMs() {
       return environment.stateFile().busyMs();
     }

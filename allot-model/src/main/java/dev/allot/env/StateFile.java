@@ -26,6 +26,12 @@ public interface StateFile {
    */
   void stamp(int level, Runnable onDurable);
 
+  /**
+   * Whether the files are copies of those that were last written. The next write ends that. A
+   * snapshot of a whole disk does not show.
+   */
+  boolean isCopy();
+
   /** For how long the disk has been at the present write without ending or failing it, or 0. */
   long busyMs();
 }

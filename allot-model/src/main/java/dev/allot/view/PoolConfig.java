@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Setback;
 import dev.allot.api.Since;
 import dev.allot.api.Times;
 import dev.allot.env.Release;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +49,13 @@ public record PoolConfig(
     List<ShardRestore> restores,
     @Since(6) @Nullable Boolean hasFileStore,
     @Since(6) @Nullable HeldBackups backups,
-    @Since(6) @Nullable List<String> wrappedKeys) {
+    @Since(6) @Nullable List<String> wrappedKeys,
+    @Since(7) @Nullable Setbacks setbacks) {
   private static final int CHANGES_REMEMBERED = 64;
   private static final int MOST_AUDIT_RECORDS = 1_000;
   private static final long START_OF_2026_MS = 1_767_225_600_000L;
   private static final long LEAST_SKIP = 1_000;
-  private static final int MOST_SKIPPED = 2_000_000_000;
+  public static final int MOST_SKIPPED = 2_000_000_000;
   private static final long DEFAULT_RETENTION_MS = Lanes.DEFAULT_RETENTION.toMillis();
 
   /**
@@ -106,11 +109,13 @@ public record PoolConfig(
         List.of(),
         null,
         null,
+        null,
         null);
   }
 
   /** This configuration for another pool, in which nothing has been minted or restored yet. */
-  public PoolConfig forNewPool(int lowestLevel) {
+  public PoolConfig forNewPool(int newLevel) {
+    int skipped = IntStream.range(0, shardCount()).map(this::attemptsSkipped).max().orElse(0);
     Mint none = new Mint(0, Collections.nCopies(shardCount(), 0L));
     return new PoolConfig(
         lanes,
@@ -121,16 +126,35 @@ public record PoolConfig(
         List.of(),
         retentionMs,
         cordons,
-        Math.max(level, lowestLevel),
+        newLevel,
         audit,
         List.of(),
         hasFileStore,
         backups == null ? null : backups.withNewestSaved(),
-        wrappedKeys);
+        wrappedKeys,
+        newLevel >= 7 ? setbacksOrNone().skippingAtLeast(skipped) : null);
   }
 
   public HeldBackups heldBackups() {
     return requireNonNullElse(backups, HeldBackups.NONE);
+  }
+
+  public Setbacks setbacksOrNone() {
+    return requireNonNullElse(setbacks, Setbacks.NONE);
+  }
+
+  /** Null at a level whose peers would start tasks all the same. */
+  public @Nullable Setbacks setbacksWith(Setback setback) {
+    return level >= 7 ? setbacksOrNone().plus(setback) : null;
+  }
+
+  /** Whether the pool has gone back in time, and starts nothing until its operator says so. */
+  public boolean awaitsResume() {
+    return !setbacksOrNone().unconfirmed().isEmpty();
+  }
+
+  public boolean pauses(int lane) {
+    return awaitsResume() || lanes.pauseOn(lane) != null;
   }
 
   /** The era that the shard's last finished restore began, or 0. */
@@ -173,8 +197,7 @@ public record PoolConfig(
     return restores.stream()
         .filter(restore -> restore.shard() == shard)
         .mapToInt(restore -> requireNonNullElse(restore.attemptsSkipped(), 0))
-        .max()
-        .orElse(0);
+        .reduce(setbacksOrNone().attemptsSkipped(), Math::max);
   }
 
   /** The latest from a backup, if it has had any. That is listed first. */
@@ -287,7 +310,8 @@ public record PoolConfig(
         restores,
         fileStore,
         held,
-        keys);
+        keys,
+        setbacks);
   }
 
   private PoolConfig withAudit(List<AuditRecord> next) {
@@ -320,7 +344,8 @@ public record PoolConfig(
         restores,
         hasFileStore,
         backups,
-        wrappedKeys);
+        wrappedKeys,
+        setbacks);
   }
 
   /** The next revision. The id is that of the change. */
@@ -341,6 +366,7 @@ public record PoolConfig(
         restore == null ? restores : restore.shards(),
         hasFileStore,
         backups,
-        wrappedKeys);
+        wrappedKeys,
+        parts.setbacks() == null ? setbacks : parts.setbacks());
   }
 }

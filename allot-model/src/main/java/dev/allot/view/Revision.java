@@ -2,6 +2,7 @@ package dev.allot.view;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import dev.allot.lane.LaneTree;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ public record Revision(
     @Nullable LostDisk lostDisk,
     @Nullable Integer level,
     ShardRestore.@Nullable Step restore,
-    List<AuditRecord> audit) {
+    List<AuditRecord> audit,
+    @Since(7) @Nullable Setbacks setbacks) {
   /** It only takes a number, so that no change which was made for the last one can apply. */
   public static final Revision EMPTY = new Revision(null, null, null, null, null);
 
@@ -33,11 +35,11 @@ public record Revision(
       @Nullable String adminTokenHash,
       @Nullable Long retentionMs,
       @Nullable List<Member> cordons) {
-    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null, null, null, List.of());
+    this(lanes, tokens, adminTokenHash, retentionMs, cordons, null, null, null, List.of(), null);
   }
 
   public static Revision forgetting(LostDisk lost, List<Member> cordons) {
-    return new Revision(null, null, null, null, cordons, lost, null, null, List.of());
+    return new Revision(null, null, null, null, cordons, lost, null, null, List.of(), null);
   }
 
   public static Revision ofLanes(LaneTree.Change lanes) {
@@ -57,15 +59,29 @@ public record Revision(
   }
 
   public static Revision ofLevel(int level) {
-    return new Revision(null, null, null, null, null, null, level, null, List.of());
+    return new Revision(null, null, null, null, null, null, level, null, List.of(), null);
   }
 
   public static Revision ofRestore(ShardRestore.Step step) {
-    return new Revision(null, null, null, null, null, null, null, step, List.of());
+    return new Revision(null, null, null, null, null, null, null, step, List.of(), null);
   }
 
   public Revision withAudit(List<AuditRecord> records) {
     return new Revision(
-        lanes, tokens, adminTokenHash, retentionMs, cordons, lostDisk, level, restore, records);
+        lanes,
+        tokens,
+        adminTokenHash,
+        retentionMs,
+        cordons,
+        lostDisk,
+        level,
+        restore,
+        records,
+        setbacks);
+  }
+
+  public Revision with(@Nullable Setbacks next) {
+    return new Revision(
+        lanes, tokens, adminTokenHash, retentionMs, cordons, lostDisk, level, restore, audit, next);
   }
 }

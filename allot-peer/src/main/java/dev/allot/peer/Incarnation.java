@@ -2,6 +2,7 @@ package dev.allot.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Pause;
 import dev.allot.api.Stops;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -187,6 +188,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     if (replication.caughtUp() && !couldSpareAVoter) {
       sentences.add(
           "A silent peer still has a vote. Until it answers or is removed, this peer is not ready; take no other down.");
+    }
+    if (duties != null && duties.router.view().poolConfig().awaitsResume()) {
+      sentences.add(Pause.NOTICE + " Teams' tokens are suspended until then.");
     }
     if (duties != null && !config.workerOnly()) {
       sentences.addAll(new StopList(duties.router.view(), clock.wallMs()).heldBy());

@@ -17,11 +17,13 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Pause;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Resume;
 import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.StopRequest;
@@ -272,6 +274,16 @@ final class PeerApi implements PoolApi {
   @Override
   public void upgrade(Reply<Upgrade> reply) {
     serve(reply, Gateway::upgrade);
+  }
+
+  @Override
+  public void pause(Reply<Pause> reply) {
+    serve(reply, (gateway, once) -> gateway.resumes().show(once));
+  }
+
+  @Override
+  public void resume(Resume wanted, Reply<Pause> reply) {
+    serve(reply, (gateway, once) -> gateway.resumes().resume(wanted, condition, once));
   }
 
   @Override

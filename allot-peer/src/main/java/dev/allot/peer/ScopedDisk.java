@@ -55,6 +55,11 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
   }
 
   @Override
+  public boolean isCopy() {
+    return stateFile.isCopy();
+  }
+
+  @Override
   public long busyMs() {
     return stateFile.busyMs();
   }

@@ -9,10 +9,10 @@ import java.util.List;
 public record LaneSettings(List<Integer> shards, boolean paused, int cap, boolean slowable) {
   public static final LaneSettings UNKNOWN = new LaneSettings(List.of(), false, Lane.NO_CAP, false);
 
-  public static LaneSettings of(LaneTree tree, int lane) {
+  public static LaneSettings of(LaneTree tree, int lane, boolean poolPaused) {
     return new LaneSettings(
         tree.get(lane).shards(),
-        tree.pauseOn(lane) != null,
+        poolPaused || tree.pauseOn(lane) != null,
         tree.capsOn(lane).stream().mapToInt(Lane::cap).min().orElse(Lane.NO_CAP),
         tree.slowable(lane));
   }

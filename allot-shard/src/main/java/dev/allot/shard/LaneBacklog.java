@@ -84,6 +84,7 @@ public final class LaneBacklog implements Backlog {
     return batch.writable()
         && log.room().atLeast(Room.LOW)
         && claims.mayGrant()
+        && !state.awaitsResume
         && !state.awaitingControls.contains(lanePart.lane())
         && lanePart.purse().canRaise(Purse.DEPOSIT_MS);
   }

@@ -334,6 +334,18 @@ public final class ShardJobs {
         recover();
       }
     }
+    resetIds();
+  }
+
+  /** Only once every job has its record again, and the era has made its leaps. */
+  private void resetIds() {
+    if (state.firstJobId != null
+        && restoreChecks.done()
+        && mark.era() >= state.era()
+        && mark.toImport().isEmpty()
+        && batch.writable()) {
+      home.records.resetIds(state.firstJobId);
+    }
   }
 
   void tick(long retentionMs) {
@@ -346,6 +358,7 @@ public final class ShardJobs {
     items.askSome();
     home.tick(retentionMs);
     recover();
+    resetIds();
   }
 
   private void recover() {

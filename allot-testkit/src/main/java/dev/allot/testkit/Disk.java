@@ -44,6 +44,7 @@ public final class Disk {
   long marginBytes = 1 << 30;
   boolean storeDamaged;
   boolean logTorn;
+  boolean copied;
   boolean keepsDamagedStore;
   boolean full;
   long syncs;
@@ -86,6 +87,13 @@ public final class Disk {
     storeDamaged = false;
     logTorn = false;
     keepsDamagedStore = false;
+    copied = false;
+  }
+
+  /** As {@link #restore}, but file by file, which shows. */
+  public void copyBack(Snapshot snapshot) {
+    restore(snapshot);
+    copied = true;
   }
 
   /** Takes the store alone back to an earlier state, and lets it know that writes are missing. */
@@ -184,6 +192,7 @@ public final class Disk {
     Map.Entry<String, byte[]> write = unsyncedFiles.remove();
     files.put(write.getKey(), write.getValue());
     damagedFiles.remove(write.getKey());
+    copied &= write.getKey().equals(STAMP);
   }
 
   void loseUnsyncedWrites() {

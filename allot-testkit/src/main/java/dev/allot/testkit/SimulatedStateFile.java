@@ -66,6 +66,11 @@ final class SimulatedStateFile implements StateFile {
   }
 
   @Override
+  public boolean isCopy() {
+    return disk.copied;
+  }
+
+  @Override
   public long busyMs() {
     return busyUntilMicros > loop.nowMicros() ? (loop.nowMicros() - busySinceMicros) / 1000 : 0;
   }

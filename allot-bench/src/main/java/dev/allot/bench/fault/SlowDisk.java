@@ -38,6 +38,11 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
       }
 
       @Override
+      public boolean isCopy() {
+        return real.isCopy();
+      }
+
+      @Override
       public long busyMs() {
         return real.busyMs();
       }

@@ -3,6 +3,7 @@ package dev.allot.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import dev.allot.node.disk.StoppedFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
@@ -186,6 +187,11 @@ public final class LocalPeer {
   public void replaceDataWith(Path copy) {
     wipe();
     FolderChores.move(copy, dataDir());
+    try {
+      StoppedFolder.passForOriginal(dataDir());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Waits until it is a member and has caught up. */

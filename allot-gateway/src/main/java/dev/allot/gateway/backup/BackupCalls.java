@@ -57,7 +57,8 @@ public final class BackupCalls {
                   context.random().nextLong(1, Long.MAX_VALUE),
                   view.pool(),
                   view.epoch(),
-                  view.poolConfig());
+                  view.poolConfig(),
+                  view.level() >= 7 ? Long.valueOf(context.loop().wallMs()) : null);
           reply.ok(
               new BackupHead(
                   nameOf(view),

@@ -6,6 +6,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
+import dev.allot.api.Setback;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.call.FreshViews;
@@ -23,6 +24,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
+import dev.allot.view.Setbacks;
 import dev.allot.view.ShardOverview;
 import dev.allot.view.ShardRestore;
 import dev.allot.view.View;
@@ -104,7 +106,7 @@ public final class RestoreCalls {
                               + " is not waiting for its disks, and a restore never overwrites a shard");
                     }
                   }
-                  return saved.awaitedBy(poolConfig, lacking);
+                  return saved.refilling(poolConfig, lacking, loop.wallMs());
                 })),
         reply.mapping(changed -> shards.stream().filter(changed::awaitsBackup).toList()));
   }
@@ -190,18 +192,25 @@ public final class RestoreCalls {
     editor.change(
         condition.guard(
             (poolConfig, revision) ->
-                whole.then(
-                    revision,
-                    view ->
-                        revision.ok(
-                            Revision.ofRestore(
-                                new ShardRestore.Step(
-                                    poolConfig.restores().stream()
-                                        .filter(each -> each.shard() != shard || !each.pending())
-                                        .toList(),
-                                    Map.of(),
-                                    nextEra(view, poolConfig)))))),
+                whole.then(revision, view -> revision.ok(abandoning(shard, view, poolConfig)))),
         reply);
+  }
+
+  private Revision abandoning(int shard, View view, PoolConfig poolConfig) {
+    Setbacks setbacks =
+        poolConfig.setbacksWith(
+            new Setback(Setback.Cause.RECOVER_SHARD, List.of(shard), null, loop.wallMs()));
+    return Revision.ofRestore(
+            new ShardRestore.Step(
+                poolConfig.restores().stream()
+                    .filter(each -> each.shard() != shard || !each.pending())
+                    .toList(),
+                Map.of(),
+                nextEra(view, poolConfig)))
+        .with(
+            setbacks == null || !poolConfig.awaitsBackup(shard)
+                ? null
+                : setbacks.withoutRefillOf(shard));
   }
 
   public void finish(String name, Precondition condition, Reply<Boolean> reply) {

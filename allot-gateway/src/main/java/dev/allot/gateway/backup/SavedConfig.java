@@ -1,6 +1,8 @@
 package dev.allot.gateway.backup;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.Setback;
+import dev.allot.api.Since;
 import dev.allot.env.Release;
 import dev.allot.gateway.lane.ConfigDiff;
 import dev.allot.membership.consensus.Founding;
@@ -15,9 +17,11 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state in a {@link BackupHead}. Its id is the backup's. */
-public record SavedConfig(long id, long pool, long epoch, PoolConfig poolConfig) {
+public record SavedConfig(
+    long id, long pool, long epoch, PoolConfig poolConfig, @Since(7) @Nullable Long takenAtMs) {
   /** Rows bear terms and eras, which are epochs, and the original may have gone on long since. */
   private static final long EPOCH_LEAP = 1_000_000;
 
@@ -35,15 +39,27 @@ public record SavedConfig(long id, long pool, long epoch, PoolConfig poolConfig)
           "state: the backup is at level %d, and this peer runs %s"
               .formatted(poolConfig.level(), release));
     }
-    PoolConfig first = poolConfig.forNewPool(release.lowestLevel());
-    Revision awaiting = awaitedBy(first, IntStream.range(0, first.shardCount()).boxed().toList());
+    // No older peer needs a lower level, at which the pool could not wait for its operator.
+    PoolConfig first = poolConfig.forNewPool(release.highestLevel());
+    Revision awaiting =
+        awaitedBy(first, IntStream.range(0, first.shardCount()).boxed().toList())
+            .with(
+                first.setbacksWith(
+                    new Setback(Setback.Cause.RESTORE, List.of(), takenAtMs, stamp.atMs())));
     return new Founding.OnBackup(
         first.revise(id, ConfigDiff.recorded(first, awaiting, stamp)),
         epoch + random.nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP));
   }
 
-  /** What has these shards of a pool wait for this backup. */
-  Revision awaitedBy(PoolConfig present, List<Integer> shards) {
+  /** What has these shards of a running pool wait for this backup. */
+  Revision refilling(PoolConfig present, List<Integer> shards, long wallMs) {
+    Setback setback =
+        new Setback(
+            Setback.Cause.REFILL, shards.stream().distinct().sorted().toList(), takenAtMs, wallMs);
+    return awaitedBy(present, shards).with(shards.isEmpty() ? null : present.setbacksWith(setback));
+  }
+
+  private Revision awaitedBy(PoolConfig present, List<Integer> shards) {
     // An earlier restore stays behind the pending one, which may be given up.
     List<ShardRestore> all =
         Stream.concat(

@@ -213,7 +213,7 @@ final class Forecast {
     Batch.Room room =
         rooms.computeIfAbsent(key.shape().inLaneOf(tree.accountOf(key.lane())), this::measure);
     double most = key.maxRunning() == 0 ? NEVER_MS : (double) key.maxRunning() * room.width();
-    boolean paused = tree.pauseOn(key.lane()) != null;
+    boolean paused = view.poolConfig().pauses(key.lane());
     return new Batch.Room(
         room.width(), paused ? 0 : Math.min(most, room.mostSlots()), room.confined());
   }

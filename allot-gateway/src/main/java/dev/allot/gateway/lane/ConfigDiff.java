@@ -14,6 +14,7 @@ import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
+import dev.allot.view.Setbacks;
 import dev.allot.view.ShardRestore;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -47,6 +48,7 @@ public final class ConfigDiff {
     diff.tokens();
     diff.cordons();
     diff.restores();
+    diff.pause();
     if (parts.lostDisk() != null) {
       diff.add(AuditAction.DISK_FORGET, "", Member.diskName(parts.lostDisk().disk()), "");
     }
@@ -141,6 +143,27 @@ public final class ConfigDiff {
             .filter(each -> each.pending() && !after.awaitsBackup(each.shard()))
             .filter(
                 each -> after.restoredInEra(each.shard()) == before.restoredInEra(each.shard())));
+  }
+
+  private void pause() {
+    Setbacks setbacks = after.setbacksOrNone();
+    if (!before.awaitsResume() && after.awaitsResume()) {
+      add(AuditAction.POOL_PAUSE, "", "", setbacks.unconfirmed().getFirst().describe());
+    } else if (before.awaitsResume() && !after.awaitsResume()) {
+      add(
+          AuditAction.POOL_RESUME,
+          "",
+          "",
+          Joiner.on(", ")
+              .skipNulls()
+              .join(
+                  setbacks.firstJobId() == null
+                      ? null
+                      : "first job id " + setbacks.firstJobId().id(),
+                  setbacks.attemptsSkipped() == before.setbacksOrNone().attemptsSkipped()
+                      ? null
+                      : "min fence " + (setbacks.attemptsSkipped() + 1)));
+    }
   }
 
   private void shards(AuditAction action, Stream<ShardRestore> restores) {

@@ -63,7 +63,7 @@ public final class DemandReader {
           .capsOn(part.lane())
           .forEach(cap -> usedOfCap.merge(cap.id(), part.heldSlots(), Long::sum));
     }
-    parts.removeIf(part -> lanes.pauseOn(part.lane()) != null);
+    parts.removeIf(part -> view.poolConfig().pauses(part.lane()));
 
     Map<Shape, OptionalInt> widths = new HashMap<>();
     Function<Shape, OptionalInt> widthOf =

@@ -43,9 +43,10 @@ public record PeerReadings(
       int shards,
       long mintedMs,
       List<Lane> leaves,
-      List<Gone> gone) {
+      List<Gone> gone,
+      boolean awaitsResume) {
     /** For a peer that has no view, or only an excerpt. */
-    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of(), List.of());
+    public static final Pool UNKNOWN = new Pool(0, 0, 0, 0, 0, 0, List.of(), List.of(), false);
 
     public static Pool of(PeerList peers, PeerId self) {
       View view = peers.view();
@@ -60,7 +61,8 @@ public record PeerReadings(
           view.shards().count(),
           view.poolConfig().mint().mintedMs().stream().mapToLong(Long::longValue).sum(),
           view.poolConfig().lanes().leavesWithin(""),
-          view.shards().set(0).owner().equals(self) ? peers.gone() : List.of());
+          view.shards().set(0).owner().equals(self) ? peers.gone() : List.of(),
+          view.poolConfig().awaitsResume());
     }
   }
 }

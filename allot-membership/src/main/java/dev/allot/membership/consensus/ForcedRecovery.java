@@ -204,6 +204,7 @@ public final class ForcedRecovery {
     long epoch = base.epoch() + self.random().nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP);
     draft.amend(new ConfigAmendment.Leap(self.random().nextInt(SERIAL_LEAP, 2 * SERIAL_LEAP)));
     draft.amend(new ConfigAmendment.Recovered(epoch));
+    draft.noteForce();
     draft.amend(
         new ConfigAmendment.AuditNoted(
             AuditRecord.ofPool(stamp, AuditAction.POOL_RECOVER, "", "from epoch " + base.epoch())));

@@ -52,6 +52,7 @@ public final class VoterDisk {
   private List<Address> contacts = List.of();
   private @Nullable AgreedView view;
   private boolean ofAnotherNode;
+  private boolean copiedBack;
   private List<Long> refoundedFrom = List.of();
 
   /** The large file bears this id while it is not 0, so that a restart does not forget it. */
@@ -123,6 +124,7 @@ public final class VoterDisk {
     pool = stored.pool();
     contacts = stored.contacts();
     ofAnotherNode = stored.node() != null && !stored.node().equals(node);
+    copiedBack = stored.node() != null && pool != 0 && context.stateFile().isCopy();
     refoundedFrom = stored.refoundedFrom();
     ancestry = stored.ancestry();
     vote = view == null || view.id() == stored.viewId() ? stored.vote() : Vote.NONE;
@@ -173,6 +175,11 @@ public final class VoterDisk {
   /** If so the folder was moved or copied, and nothing may be written or said in its name. */
   public boolean ofAnotherNode() {
     return ofAnotherNode;
+  }
+
+  /** Whether it is a copy in its original's place, of which no operator has said what it is. */
+  public boolean copiedBack() {
+    return copiedBack;
   }
 
   public List<Long> refoundedFrom() {

@@ -67,6 +67,7 @@ public final class ViewDraft {
   private int trusted;
   private boolean afterRestart;
   private boolean afterRefound;
+  private boolean forced;
 
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
@@ -329,6 +330,10 @@ public final class ViewDraft {
     afterRefound = true;
   }
 
+  public void noteForce() {
+    forced = true;
+  }
+
   public void amend(Amendment amendment) {
     amendments.add(amendment);
   }
@@ -403,12 +408,10 @@ public final class ViewDraft {
     followCordons(poolConfig, LeaveRules.halting(roster.stable(), voters.size()));
     ShardTable before = base.shards();
     ShardTable table = ShardPlanner.next(noted, roster.stable(), ofShards, epoch);
-    List<Integer> goingBack = shardsGoingBack(table, epoch);
-    if (!goingBack.isEmpty()) {
-      Revision revision = poolConfig.revisionToOldDisks(goingBack, base.pool(), epoch, wallMs);
-      ofConfig.add(new ConfigAmendment.Revised(poolConfig.revision(), id, revision));
-      ofConfig.addAll(notesOfForces(ofShards, table, epoch));
-    }
+    ofConfig.addAll(notesOfForces(ofShards, table, epoch));
+    new GoingBack(base, table, epoch, wallMs, afterRefound, forced)
+        .revision(poolConfig, ofConfig, id)
+        .ifPresent(ofConfig::add);
     if (sameMembers() && ofConfig.isEmpty() && table.equals(before) && stops.excused().isEmpty()) {
       return null;
     }
@@ -446,18 +449,6 @@ public final class ViewDraft {
             .allMatch(member -> member.release().speaks(level))
         ? asked
         : new ConfigAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY);
-  }
-
-  /** Those that are forced now, or all if no earlier view has told them of a refound. */
-  private List<Integer> shardsGoingBack(ShardTable table, long epoch) {
-    boolean all =
-        afterRefound
-            && base.poolConfig().restores().stream()
-                .noneMatch(each -> each.backup() == base.pool());
-    return IntStream.range(0, table.count())
-        .filter(shard -> all || (table.set(shard).forced() && table.set(shard).term() == epoch))
-        .boxed()
-        .toList();
   }
 
   private List<ConfigAmendment> notesOfForces(

@@ -93,6 +93,11 @@ final class PoolMetrics {
     gauge("allot_suspect_peers", "Members that are silent.", peer, p -> p.pool().suspects());
     gauge("allot_slots", "Slots of all members.", peer, p -> p.pool().slots());
     gauge("allot_shards", "Shards of the task store.", peer, p -> p.pool().shards());
+    gauge(
+        "allot_awaits_resume",
+        "1 while the pool starts nothing, as it has gone back in time.",
+        peer,
+        p -> flag(p.pool().awaitsResume()));
     gauge("allot_minted_slot_seconds", "All minted.", peer, p -> seconds(p.pool().mintedMs()));
   }
 

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Demand;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Pause;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.Resume;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Upgrade;
@@ -94,6 +96,8 @@ final class PoolRoutes {
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
         Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover).evenIfCutOff(),
+        Route.get("/v1/resume", Access.ADMIN, in -> in.pool().<Pause>largeJson(PoolApi::pause)),
+        Route.post("/v1/resume", Access.ADMIN, PoolRoutes::resume).withQuery(Revisions.PARAMETER),
         Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true))
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/uncordon", Access.ADMIN, in -> cordon(in, false))
@@ -186,6 +190,13 @@ final class PoolRoutes {
                 pool.<String>change(
                     (api, reply) -> api.forceRecovery(recovery.shard(), recovery.confirm(), reply)))
         .thenApply(message -> ApiResponse.json(new Notice(message)));
+  }
+
+  private static CompletableFuture<ApiResponse> resume(ApiRequest request) {
+    Resume wanted = request.json(Resume.class);
+    return Revisions.namedIn(request)
+        .<Pause>change((api, reply) -> api.resume(wanted, reply))
+        .thenApply(ApiResponse::json);
   }
 
   private static CompletableFuture<ApiResponse> cordon(ApiRequest request, boolean on) {

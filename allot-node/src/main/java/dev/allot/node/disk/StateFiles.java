@@ -33,6 +33,7 @@ public final class StateFiles implements StateFile, AutoCloseable {
   private final ExecutorService writer = Threads.onDemand("state", 1);
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final Set<String> written = new HashSet<>();
+  private boolean marked;
 
   /** Runs only while the writer is at a file. */
   private volatile Stopwatch busy = Stopwatch.createUnstarted();
@@ -100,6 +101,11 @@ public final class StateFiles implements StateFile, AutoCloseable {
   }
 
   @Override
+  public boolean isCopy() {
+    return new BirthMark(folder).showsACopy();
+  }
+
+  @Override
   public long busyMs() {
     return busy.elapsed().toMillis();
   }
@@ -116,8 +122,19 @@ public final class StateFiles implements StateFile, AutoCloseable {
     boolean first = written.add(write.name);
     attempt(
         folder.resolve(write.name),
-        file -> DurableFiles.replaceInPlace(file, bytes.flip(), ROOM_BYTES, first),
+        file -> {
+          markOnce();
+          DurableFiles.replaceInPlace(file, bytes.flip(), ROOM_BYTES, first);
+        },
         write.callbacks);
+  }
+
+  /** Before the first write, so that no state of this folder's own lies beside a copy's mark. */
+  private void markOnce() throws IOException {
+    if (!marked) {
+      new BirthMark(folder).renew();
+      marked = true;
+    }
   }
 
   private interface Change {

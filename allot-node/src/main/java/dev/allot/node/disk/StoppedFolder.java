@@ -39,6 +39,11 @@ public final class StoppedFolder implements Closeable {
     }
   }
 
+  /** For a test that stands a copy in for a snapshot of the whole disk, which leaves no sign. */
+  public static void passForOriginal(Path root) throws IOException {
+    new BirthMark(root.resolve(DataFolder.STATE)).renew();
+  }
+
   public FolderState state() {
     return state;
   }

@@ -127,6 +127,8 @@ public final class Tokens {
                 if (needed == Access.ADMIN && allowed instanceof TeamApi) {
                   reply.fail(
                       new ApiError(ApiError.Code.FORBIDDEN, "this call needs the admin token"));
+                } else if (!servedCutOff && allowed instanceof TeamApi team && team.suspended()) {
+                  reply.fail(TeamApi.SUSPENDED);
                 } else {
                   reply.ok(allowed);
                 }

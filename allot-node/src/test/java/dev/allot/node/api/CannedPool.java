@@ -16,14 +16,17 @@ import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Pause;
 import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.Result;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Resume;
 import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
+import dev.allot.api.Setback;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Submission;
@@ -192,6 +195,17 @@ final class CannedPool implements PoolApi {
   public void upgrade(Reply<Upgrade> reply) {
     var group = new Upgrade.Group("1.2.3", 5, 6, List.of("h"), List.of("i"));
     reply.ok(new Upgrade(5, 6, List.of(group), "Finish it."));
+  }
+
+  @Override
+  public void pause(Reply<Pause> reply) {
+    var setback = new Setback(Setback.Cause.REFILL, List.of(3), 1L, 2L);
+    reply.ok(new Pause(7, List.of(setback), List.of(new Token("ci", "a", null))));
+  }
+
+  @Override
+  public void resume(Resume wanted, Reply<Pause> reply) {
+    pause(reply);
   }
 
   @Override
@@ -485,7 +499,8 @@ final class CannedPool implements PoolApi {
                 1,
                 7_000,
                 leaves,
-                PEERS.peers().stream().map(peer -> new PeerReadings.Gone(peer, false)).toList()),
+                PEERS.peers().stream().map(peer -> new PeerReadings.Gone(peer, false)).toList(),
+                false),
             List.of(shard),
             0,
             new GossipSummary(4L, List.of(new GossipSummary.LaneUse("a/b", 0, 4, 1.5)), TROUBLES)));

@@ -66,6 +66,7 @@ class OpenApiTest {
           Map.entry("closeJob", "{\"lane\": \"a\", \"job\": \"j\", \"part\": \"p\"}"),
           Map.entry("rerunJob", "{\"lane\": \"a\", \"job\": \"j\", \"states\": [\"lost\"]}"),
           Map.entry("uncordon", "{\"peer\": \"h\"}"),
+          Map.entry("resume", "{\"pause\": 7, \"first_job_id\": 5000, \"min_fence\": 9}"),
           Map.entry("recover", "{\"shard\": 3, \"confirm\": true}"));
 
   private static JsonNode document;

@@ -44,6 +44,7 @@ public final class PoolPicture implements LaneReadings {
 
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
+  private boolean paused;
 
   /** The scarce peers that some lane needs, and finds no room on. */
   private final BitSet awaited = new BitSet();
@@ -78,6 +79,12 @@ public final class PoolPicture implements LaneReadings {
     this.tree = tree;
     deciders = new DeciderRing(tree, List.of());
     divide();
+  }
+
+  /** Pauses every lane, or ends that. */
+  public void setPaused(boolean on) {
+    paused = on;
+    settings.clear();
   }
 
   /** {@code candidates} are the peers that may decide. */
@@ -250,7 +257,7 @@ public final class PoolPicture implements LaneReadings {
 
   public LaneSettings settings(int lane) {
     return lane < lanes.length
-        ? settings.computeIfAbsent(lane, _ -> LaneSettings.of(tree, lane))
+        ? settings.computeIfAbsent(lane, _ -> LaneSettings.of(tree, lane, paused))
         : LaneSettings.UNKNOWN;
   }
 

@@ -16,6 +16,7 @@ import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.view.Setbacks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +39,8 @@ public final class RecordStore {
   /** More jobs than one shard makes between a backup and its restore. */
   private static final int LEAP = 1 << 30;
 
-  private record Counter(long next) {}
+  /** With the era in which it last took an operator's first id. */
+  private record Counter(long next, @Since(7) @Nullable Long resetInEra) {}
 
   @Since(6)
   private record ClosedPart(long hash) {}
@@ -52,6 +54,7 @@ public final class RecordStore {
   private final int shardCount;
   private final Runnable flush;
   private long next;
+  private @Nullable Long resetInEra;
 
   /** {@code flush} appends the open batch, so that a scan sees its rows. */
   public RecordStore(
@@ -63,6 +66,7 @@ public final class RecordStore {
     this.flush = flush;
     Counter stored = batch.get(RowKeys.jobCounter(), Counter.class);
     next = stored == null ? 1 : stored.next();
+    resetInEra = stored == null ? null : stored.resetInEra();
   }
 
   /** For a shard that may have been restored from a backup, and has forgotten ids that it gave. */
@@ -80,9 +84,19 @@ public final class RecordStore {
     setNext(random.nextLong(RANDOM_COUNTS / 2, RANDOM_COUNTS));
   }
 
+  /** Takes back the leaps, unless a stored job shows that the operator's number is too low. */
+  public void resetIds(Setbacks.FirstJobId first) {
+    if (first.era() == state.era() && !Objects.equals(resetInEra, first.era())) {
+      resetInEra = first.era();
+      long count = Math.ceilDiv(first.id(), shardCount);
+      boolean free = scan(RowKeys.jobId(first.id()), RowKeys.jobId(Long.MAX_VALUE), 1).isEmpty();
+      setNext(free ? count : Math.max(count, next));
+    }
+  }
+
   private void setNext(long count) {
     next = count;
-    batch.put(RowKeys.jobCounter(), new Counter(next));
+    batch.put(RowKeys.jobCounter(), new Counter(next, resetInEra));
   }
 
   public static int homeOf(long id, int shardCount) {

@@ -26,6 +26,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
+import dev.allot.view.Setbacks;
 import dev.allot.view.ShardRestore;
 import dev.allot.view.View;
 import java.util.ArrayList;
@@ -70,6 +71,8 @@ public final class ShardState {
   /** The lanes that start nothing, as the shard may have forgotten holds of their jobs. */
   public final Set<Integer> awaitingControls = new HashSet<>();
 
+  public boolean awaitsResume;
+  public Setbacks.@Nullable FirstJobId firstJobId;
   public LaneTree lanes;
   public int level;
   public long ageMs;
@@ -140,6 +143,8 @@ public final class ShardState {
     restores = poolConfig.restores();
     attemptsSkipped = poolConfig.attemptsSkipped(shard);
     level = poolConfig.level();
+    awaitsResume = poolConfig.awaitsResume();
+    firstJobId = poolConfig.setbacksOrNone().firstJobId();
     if (poolConfig.lanes().version() != lanes.version()) {
       lanes = poolConfig.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));

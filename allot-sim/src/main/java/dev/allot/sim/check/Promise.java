@@ -25,6 +25,8 @@ public enum Promise {
   JOB_LIMIT,
   /** No task of a job is granted between the answer to its hold and its release. */
   JOB_HOLD,
+  /** A pool that has gone back in time grants no task until its operator resumes it. */
+  PAUSE,
   /** A call that comes late undoes nothing that was done after it was answered. */
   ORDER_OF_CHANGES,
   /** A stop, restart or cancel that was confirmed is what then happens. */

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Pause;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
+import dev.allot.api.Resume;
 import dev.allot.api.Task;
 import dev.allot.env.Address;
 import dev.allot.gateway.PoolApi;
 import dev.allot.membership.local.FolderState;
+import dev.allot.sim.check.PauseCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
@@ -29,6 +32,8 @@ import java.util.regex.Pattern;
 /** Watches a pool recover, and gives the operator's word when the pool asks for it. */
 final class Operator {
   private static final long CALL_LIMIT_MS = 30_000;
+  private static final long PAUSE_MS = 5_000;
+  private static final int RESUME_TRIES = 30;
   private static final Pattern ADVICE_ON_A_STOP =
       Pattern.compile("stable peers would run; [^`]*`allot forget (\\w+)`");
 
@@ -36,6 +41,7 @@ final class Operator {
   private final ViewCheck views;
   private final Consumer<String> log;
   private final Consumer<ApiError> onRefusal;
+  private final PauseCheck pauses = new PauseCheck();
   private boolean acted;
 
   Operator(
@@ -44,6 +50,7 @@ final class Operator {
     this.views = views;
     this.log = log;
     this.onRefusal = onRefusal;
+    pool.world().watch(pauses);
   }
 
   /** Whether the members are exactly the running peers, and every shard is whole on them. */
@@ -158,6 +165,27 @@ final class Operator {
     String answer =
         this.<String>ask(host, (api, reply) -> api.forceRecovery(null, true, reply)).orElse("no");
     log.accept("operator: forced membership at " + host + ": " + answer);
+  }
+
+  /** Lets the tasks wait for a while, and then resumes a pool that has gone back in time. */
+  void resumeIfPaused() {
+    if (!views.latest().poolConfig().awaitsResume()) {
+      return;
+    }
+    pool.world().runForMs(PAUSE_MS);
+    for (int left = RESUME_TRIES; views.latest().poolConfig().awaitsResume(); left--) {
+      Promise.PROGRESS.require(left > 0, "the pool cannot be resumed: %s", complaints());
+      this.<Pause>ask(hostToRead(), PoolApi::pause)
+          .ifPresent(
+              seen -> {
+                log.accept("operator: resumes after " + seen.setbacks());
+                pauses.resumed();
+                var _ =
+                    this.<Pause>ask(
+                        hostToRead(), (api, reply) -> api.resume(Resume.of(seen), reply));
+              });
+      pool.world().runForMs(1_000);
+    }
   }
 
   /** Whether no peer has got beyond this epoch, and some peer's status says so. */

@@ -342,6 +342,7 @@ public final class Trial {
         pool.await(operator::poolIsWhole, RECOVERY_MS), "the pool is not whole after its outage");
     retention.demandNoneGoneEarly();
     weatherAStorm();
+    operator.resumeIfPaused();
     retention.demandAllGoneInTime();
   }
 
@@ -420,6 +421,7 @@ public final class Trial {
 
   private void demandEveryResult() {
     teams.probeEveryLane();
+    operator.resumeIfPaused();
     View whole = views.latest();
     pool.await(this::everyTaskHasEnded, SETTLE_MS);
     AuditCheck.checkReclaimed(audit(_ -> true), whole);

@@ -210,8 +210,9 @@ class AuditLogStoriesTest {
 
     List<String> log = read(null, AuditQuery.ALL);
     assertThat(log.getFirst()).startsWith("(admin) pool.recover from epoch");
-    assertThat(log.get(1)).isEqualTo("(admin) disk.forget " + disk);
-    assertThat(log.subList(2, log.size()))
+    assertThat(log.get(1)).startsWith("(admin) pool.pause The pool was recovered by force.");
+    assertThat(log.get(2)).isEqualTo("(admin) disk.forget " + disk);
+    assertThat(log.subList(3, log.size()))
         .isNotEmpty()
         .isEqualTo(waiting.stream().map(shard -> "(admin) shard.recover " + shard).toList());
   }

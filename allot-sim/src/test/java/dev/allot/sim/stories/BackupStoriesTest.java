@@ -105,8 +105,11 @@ class BackupStoriesTest {
     senders.sendSome();
     stage.world.runForMs(30_000);
     Stage restored = empty(stage, seed, random.nextInt(3, 9));
-    backup.restore(restored, () -> strike(restored, random.nextInt(SHARDS), random));
+    backup.restorePaused(restored, () -> strike(restored, random.nextInt(SHARDS), random));
     strike(restored, random.nextInt(SHARDS), random);
+    restored.world.runForMs(random.nextInt(30_000));
+    assertThat(restored.runs(_ -> true)).isEmpty();
+    Disasters.resume(restored);
     restored.world.runForMs(240_000);
 
     Map<String, Task> after = Maps.uniqueIndex(allTasks(restored), Task::id);

@@ -195,6 +195,7 @@ class CopiedFolderStoriesTest {
     List.of(3, 4).forEach(_ -> stage.pool.add(peers(1, 1)));
     List<SimulatedHost> all = stage.pool.hosts();
     start(all, live, 20_000);
+    Disasters.resume(stage);
     List<String> tasks = stage.submit(20, sleep("a", 1));
 
     tell(
@@ -206,6 +207,8 @@ class CopiedFolderStoriesTest {
           return state.refounded("second");
         });
     start(all, live, 20_000);
+    Disasters.resume(stage);
+    stage.world.runForMs(1_000);
     assertThat(all).allMatch(SimulatedHost::ready);
     assertThat(stage.states(tasks)).containsOnly(Task.State.SUCCEEDED);
   }

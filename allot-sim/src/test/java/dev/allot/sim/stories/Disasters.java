@@ -2,11 +2,16 @@ package dev.allot.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Pause;
+import dev.allot.api.Resume;
+import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
+import dev.allot.view.ShardRestore;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The ways in which a shard goes back in time, with the operator's steps. */
 final class Disasters {
@@ -52,8 +57,28 @@ final class Disasters {
     stage.world.runForMs(40_000);
   }
 
+  /** It resumes at once, so that tasks race with the shard's repairs. */
   static void force(Stage stage, int shard) {
+    long term = stage.view().shards().set(shard).term();
     stage.<String>call((api, reply) -> api.forceRecovery(shard, true, reply));
+    if (stage.view().level() >= 7) {
+      assertThat(stage.world.runUntil(() -> stage.view().shards().set(shard).term() > term, 10_000))
+          .isTrue();
+      if (stage.view().poolConfig().restores().stream().noneMatch(ShardRestore::pending)) {
+        resume(stage);
+      }
+    }
+  }
+
+  static void resume(Stage stage) {
+    resume(stage, null, null);
+  }
+
+  static void resume(Stage stage, @Nullable Long firstJobId, @Nullable Integer minFence) {
+    Resume wanted =
+        new Resume(SimulatedBackup.insist(stage, PoolApi::pause).id(), firstJobId, minFence);
+    stage.pauses.resumed();
+    SimulatedBackup.<Pause>insist(stage, (api, reply) -> api.resume(wanted, reply));
   }
 
   static List<Integer> destroy(Stage stage, int shard) {

@@ -338,6 +338,7 @@ class DiskStoriesTest {
         .forEach(
             loss -> assertThat(loss).contains("loses any task, result or charge stored after"));
     stage.world.runForMs(10_000);
+    Disasters.resume(stage);
 
     assertThat(kept).allMatch(id -> stage.task(id).state() == Task.State.WAITING);
     assertThat(complaints(stage)).isEmpty();
@@ -370,7 +371,7 @@ class DiskStoriesTest {
     stage.pool.hosts().forEach(stage.pool::start);
     stage.world.runForMs(30_000);
     int runs = stage.runs(_ -> true).size();
-    stage.<String>call((api, reply) -> api.forceRecovery(0, true, reply));
+    Disasters.force(stage, 0);
 
     for (int look = 0; look < 100; look++) {
       stage.world.runForMs(50);

@@ -219,7 +219,7 @@ class ForcedShardStoriesTest {
     }
     stage.world.runForMs(10_000);
 
-    stage.<String>call((api, reply) -> api.forceRecovery(mint, true, reply));
+    Disasters.force(stage, mint);
     if (ownerRestarts) {
       stage.world.runForMs(10_000);
       List<Machine> holders = machinesOf(mint);
@@ -232,7 +232,7 @@ class ForcedShardStoriesTest {
       stage.world.runForMs(100);
       assertThat(stage.runs(alive)).hasSizeLessThanOrEqualTo(2);
     }
-    stage.<String>call((api, reply) -> api.forceRecovery(busy, true, reply));
+    Disasters.force(stage, busy);
     stage.world.runForMs(20_000);
     assertThat(stage.runs(alive)).hasSize(2);
   }
@@ -276,7 +276,7 @@ class ForcedShardStoriesTest {
             .orElseThrow();
     stage.<String>call(asked, (api, reply) -> api.forceRecovery(null, true, reply));
     stage.world.runForMs(40_000);
-    stage.<String>call((api, reply) -> api.forceRecovery(issuer, true, reply));
+    Disasters.force(stage, issuer);
     stage.world.runForMs(10_000);
 
     stage.submit(tasksOn.apply(issuer));
@@ -286,7 +286,7 @@ class ForcedShardStoriesTest {
     for (int each = 0; each < 4; each++) {
       int waiting = each;
       if (stage.view().shards().set(each).waiting() != null) {
-        stage.<String>call((api, reply) -> api.forceRecovery(waiting, true, reply));
+        Disasters.force(stage, waiting);
       }
     }
     stage.world.runForMs(30_000);
@@ -317,7 +317,7 @@ class ForcedShardStoriesTest {
     for (int each = 0; each < stage.view().shards().count(); each++) {
       int waiting = each;
       if (stage.view().shards().set(each).waiting() != null) {
-        stage.<String>call((api, reply) -> api.forceRecovery(waiting, true, reply));
+        Disasters.force(stage, waiting);
       }
     }
     stage.world.runForMs(20_000);

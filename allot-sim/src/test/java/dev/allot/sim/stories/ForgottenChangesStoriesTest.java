@@ -6,15 +6,11 @@ import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.api.Revocation;
 import dev.allot.api.TaskRequest;
-import dev.allot.api.Token;
 import dev.allot.env.Release;
-import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
-import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +18,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whole pools that go back in time. */
 class ForgottenChangesStoriesTest {
@@ -32,22 +27,6 @@ class ForgottenChangesStoriesTest {
           .needs(List.of("rare"))
           .atMostOnce(true)
           .build();
-
-  @Test
-  @ExpectedToFail(
-      value = "N8: a backup cannot know what came after it",
-      withExceptions = AssertionError.class)
-  void aRevokedTokenStaysRevokedAfterARestore() {
-    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 1));
-    stage.addToken(new Token("ann", "a", null));
-    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
-    stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
-    Stage restored = new Stage(new World(2), peers(3, 1));
-
-    backup.restore(restored, () -> {});
-
-    assertThat(restored.<List<Token>>call(PoolApi::tokens)).isEmpty();
-  }
 
   @Test
   void anAtMostOnceTaskDoesNotRunAgainFromRefoundedCopies() {
@@ -163,7 +142,7 @@ class ForgottenChangesStoriesTest {
         new Stage(
             1,
             Map.of("a", lane(1)),
-            host -> host.install(() -> new Release("earlier", 5, 5)),
+            host -> host.install(() -> new Release("earlier", 6, 6)),
             peers(3, 1));
     runATaskAndGoBack(stage, _ -> {});
     Disasters.tearAllLogs(stage);
@@ -196,6 +175,7 @@ class ForgottenChangesStoriesTest {
   }
 
   private static List<Stage.Run> runsOnANewWorker(Stage stage) {
+    Disasters.resume(stage);
     SimulatedHost worker = stage.pool.add(peers(1, 1, "rare").asWorkerOnly());
     start(stage, List.of(worker));
     stage.pool.retire(worker);

@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobStoriesTest {
   private final Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 64));
@@ -207,20 +206,6 @@ class JobStoriesTest {
         .contains("began with 3");
     TaskRequest again = Stage.inJob("a", "new").toBuilder().tags(Map.of("spare_ids", "3")).build();
     assertThat(one.send(List.of(again)).getFirst().jobId()).isEqualTo(id + 4);
-  }
-
-  @Test
-  @ExpectedToFail("field-4: ids jump, so that none is given twice")
-  void anIdIsStillASeedAfterAShardMayHaveBeenRestored() {
-    Stage wide = new Stage(256, Map.of("a", lane(1)), peers(3, 4));
-    for (int restart = 0; restart < 3; restart++) {
-      wide.world.machines().forEach(Machine::crash);
-      wide.pool.hosts().forEach(wide.pool::start);
-      wide.world.runForMs(15_000);
-    }
-
-    assertThat(wide.send(List.of(Stage.inJob("a", "late"))).getFirst().jobId())
-        .isLessThan(1L << 31);
   }
 
   @Test

@@ -85,6 +85,7 @@ class LostViewStoriesTest {
     stage.world.runForMs(10_000);
     stage.<String>call((api, reply) -> api.forceRecovery(null, true, reply));
     assertThat(stage.world.runUntil(stage.pool.host(0)::ready, 1_000)).isTrue();
+    Disasters.resume(stage);
     assertThat(stage.view().poolConfig().lanes().leaf("secret")).isNull();
   }
 

@@ -302,6 +302,7 @@ class LostWritesStoriesTest {
     String refill = backup.refill(stage, List.of(lost));
     Stage.assertFails(() -> backup.send(stage, refill, lost, () -> {}), ApiError.Code.CONFLICT);
     waiting.stream().filter(each -> each != lost).forEach(each -> Disasters.force(stage, each));
+    Disasters.resume(stage);
     hold(job, false);
     stage.world.runForMs(10_000);
 

@@ -165,15 +165,21 @@ class ReplacedDiskStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("recheck-votes-1: with the restored pool down, nothing tells them of it")
-  void norGoOnAsASecondPoolWhileItIsDown() {
+  void copiesThatWerePutBackWithNoRefoundDoNotGoOnAsASecondPool() {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(3, 1));
-    List<SimulatedHost> late = restoreWithout(stage, 9);
+    List<SimulatedHost> restored = List.copyOf(stage.pool.hosts());
+    restored.forEach(host -> host.machine().crash());
+    List<Disk.Snapshot> backup =
+        restored.stream().map(host -> host.machine().disk().snapshot()).toList();
+    start(stage, restored);
+    start(stage, IntStream.range(0, 9).mapToObj(_ -> stage.pool.add(peers(1, 1))).toList());
     stage.pool.hosts().forEach(host -> host.machine().crash());
+    IntStream.range(0, 3).forEach(i -> restored.get(i).machine().disk().copyBack(backup.get(i)));
 
-    start(stage, late);
+    start(stage, restored);
 
-    assertThat(late).noneMatch(SimulatedHost::ready);
+    assertThat(restored).noneMatch(SimulatedHost::ready);
+    assertThat(restored).allMatch(host -> stage.waitingFor(host).contains("allot folder refound"));
   }
 
   /** Takes a backup, adds peers, and restores the backup. The added peers are left stopped. */
@@ -260,7 +266,6 @@ class ReplacedDiskStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("ops-4: until they have made a view, restored folders look like ones that lag")
   void aFolderThatARestoreLeftOutDoesNotOverruleItByStartingFirst() {
     Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1));
     List<SimulatedHost> restored = List.copyOf(stage.pool.hosts());
@@ -272,9 +277,12 @@ class ReplacedDiskStoriesTest {
     start(stage, List.of(late));
     stage.forceLanes(Map.of("undone", lane(1)));
     stage.pool.hosts().forEach(host -> host.machine().crash());
-    IntStream.range(0, 4).forEach(i -> restored.get(i).machine().disk().restore(backup.get(i)));
+    IntStream.range(0, 4).forEach(i -> restored.get(i).machine().disk().copyBack(backup.get(i)));
 
     start(stage, List.of(late));
+    start(stage, restored);
+    assertThat(stage.pool.hosts()).noneMatch(SimulatedHost::ready);
+    restored.forEach(host -> host.editFolder(state -> state.refounded("restore")));
     start(stage, restored);
 
     assertThat(stage.call(PoolApi::lanes).lanes()).containsOnlyKeys("a");

@@ -52,11 +52,16 @@ record SimulatedBackup(BackupHead head, List<List<BackupPage>> shards, int resta
   }
 
   void restore(Stage stage, Runnable between) {
+    restorePaused(stage, between);
+    Disasters.resume(stage);
+  }
+
+  void restorePaused(Stage stage, Runnable between) {
     String id = found(stage);
     for (int shard = 0; shard < shards.size(); shard++) {
       send(stage, id, shard, between);
     }
-    finish(stage, id);
+    finishPaused(stage, id);
   }
 
   void send(Stage stage, String id, int shard, Runnable between) {
@@ -72,6 +77,11 @@ record SimulatedBackup(BackupHead head, List<List<BackupPage>> shards, int resta
   }
 
   static void finish(Stage stage, String id) {
+    finishPaused(stage, id);
+    Disasters.resume(stage);
+  }
+
+  static void finishPaused(Stage stage, String id) {
     SimulatedBackup.<Boolean>insist(stage, (api, reply) -> api.backups().finish(id, reply));
   }
 

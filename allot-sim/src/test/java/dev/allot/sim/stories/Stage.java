@@ -27,6 +27,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
+import dev.allot.sim.check.PauseCheck;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.testkit.Machine;
@@ -61,6 +62,7 @@ final class Stage implements Observer {
   private final List<Stretch> stretches = new ArrayList<>();
   private final Map<String, Integer> runningStretch = new HashMap<>();
   private final Map<String, Double> speeds = new HashMap<>();
+  final PauseCheck pauses = new PauseCheck();
   private int keys;
 
   /** Set it once a shard has gone back in time, and so gives attempts their numbers again. */
@@ -102,6 +104,7 @@ final class Stage implements Observer {
     this.pool = pool;
     world = pool.world();
     world.watch(this);
+    world.watch(pauses);
     for (Workload.Group group : groups) {
       IntStream.range(0, group.peers()).forEach(_ -> setUp.accept(pool.add(group)));
     }
@@ -118,6 +121,7 @@ final class Stage implements Observer {
     world = new World(2);
     pool = new SimulatedPool(world);
     world.watch(this);
+    world.watch(pauses);
     disks.forEach(disk -> disk.writeTo(pool.add(group).machine(), world));
     world.machines().forEach(machine -> machine.disk().setRoom(room));
     pool.hosts().forEach(pool::start);
@@ -129,6 +133,7 @@ final class Stage implements Observer {
     this.world = world;
     pool = new SimulatedPool(world);
     world.watch(this);
+    world.watch(pauses);
     IntStream.range(0, group.peers()).forEach(_ -> pool.add(group));
     pool.hosts().forEach(pool::start);
     world.runForMs(1_000);

@@ -35,6 +35,11 @@ enum PlantedBug {
       "view.member(claim.worker()) == null",
       "(view.member(claim.worker()) == null || view.member(claim.worker()).state() == dev.allot.view.Member.State.SUSPECT)",
       Promise.ONE_RESULT),
+  START_AFTER_A_REFOUND(
+      "membership/rules/GoingBack",
+      "poolConfig.level() >= 7 && (forced || !shards.isEmpty());",
+      "false;",
+      Promise.PAUSE),
   NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
@@ -194,7 +199,8 @@ enum PlantedBug {
           GIVE_LEAVE_WHATEVER_THE_VOTES,
           COUNT_ON_THE_VOTES_OF_STOPPED_PEERS ->
           RepairEnding.WEARING_DOWN.drawnBy(seed);
-      case REFOUND_BY_A_FOLDERS_OWN_HISTORY -> RepairEnding.TWO_REFOUNDS.drawnBy(seed);
+      case REFOUND_BY_A_FOLDERS_OWN_HISTORY, START_AFTER_A_REFOUND ->
+          RepairEnding.TWO_REFOUNDS.drawnBy(seed);
       case TAKE_A_REJOIN_FOR_A_RESTART, ASK_AGAIN_FOR_A_CANCELLED_STOP ->
           RepairEnding.STOP_BEHIND_A_SPLIT.drawnBy(seed);
       default -> true;

@@ -96,11 +96,12 @@ public final class RestoreCommand extends Subcommand {
               + " in place. What has happened since is kept.";
       if (shards.isEmpty()) {
         String done =
-            "Restored the pool as of " + date + ". Its tokens are those that it had then.";
+            "Restored the pool as of " + date + ". It starts nothing until you run `allot resume`.";
         out().println(backups.restore(backup) ? done : again);
       } else if (confirmed) {
         String done =
-            "Refilled %s as of %s.".formatted(Text.count(Set.copyOf(shards).size(), "shard"), date);
+            "Refilled %s as of %s. `allot status` shows what still waits."
+                .formatted(Text.count(Set.copyOf(shards).size(), "shard"), date);
         out().println(backups.refill(backup, shards) ? done : again);
       } else {
         shards.forEach(shard -> out().println(Text.printableLines(admin.recover(shard, false))));

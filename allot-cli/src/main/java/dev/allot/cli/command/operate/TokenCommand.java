@@ -37,6 +37,19 @@ public final class TokenCommand extends Subcommand {
     throw usage("say what to do: create, list, revoke or replace-admin");
   }
 
+  static void print(List<Token> tokens, PrintWriter out) {
+    var table = new Table("NAME", "LANE", "MAY", "EXPIRES", "ACCOUNT");
+    tokens.forEach(
+        token ->
+            table.add(
+                token.name(),
+                token.lane().isEmpty() ? "(all)" : token.lane(),
+                Boolean.TRUE.equals(token.readOnly()) ? "read" : "read and write",
+                token.expiresAtMs() == null ? "never" : Text.time(token.expiresAtMs()),
+                requireNonNullElse(token.account(), "")));
+    table.print(out);
+  }
+
   private static void nameSilent(PrintWriter err, List<String> hosts, String uses) {
     if (!hosts.isEmpty()) {
       err.printf(
@@ -106,16 +119,7 @@ public final class TokenCommand extends Subcommand {
 
     @Override
     public void print(List<Token> tokens, AllotClient client) {
-      var table = new Table("NAME", "LANE", "MAY", "EXPIRES", "ACCOUNT");
-      tokens.forEach(
-          token ->
-              table.add(
-                  token.name(),
-                  token.lane().isEmpty() ? "(all)" : token.lane(),
-                  Boolean.TRUE.equals(token.readOnly()) ? "read" : "read and write",
-                  token.expiresAtMs() == null ? "never" : Text.time(token.expiresAtMs()),
-                  requireNonNullElse(token.account(), "")));
-      table.print(out());
+      TokenCommand.print(tokens, out());
     }
   }
 
