@@ -10,8 +10,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| N4, in part | [An older backup's files are deleted.](backup-outlives-its-inputs.md) | `BackupFilesTest` |
-| Parts of files-2 and recheck-store-19 | A follower loses its files [beside a full store](waiting-taker-loses-its-files.md), or [after a restore](leads-on-files.md). | `JobOutputsTest` |
 | N2 | [Old folders that are put back are overruled, or make a second pool.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
 | N5 in part, K2, recheck-keep-7 | [Long output is on one disk until the store has it.](output-is-on-one-disk.md) | `test_stored_output.py` |
 | N6, in part | [A stale attempt that already runs appends to a later one's file.](slurm-output-had-no-fence.md) | `StaleAttemptTest` |

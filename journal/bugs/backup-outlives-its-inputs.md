@@ -71,3 +71,7 @@ A test then took 30 nightly backups of a lane with a quota of 1 MiB, each with a
 With two, the expected failure passed, but eight cases of `BackupFilesTest` failed. In one of them the next backup no longer frees a full store. The third-last backup still lost its files. With all, a lane fills the store with no bound. So it was undone.
 
 **Level 5 is no worse than 0.7.0.** Three real peers with a retention of 20 s, which stands for the day, saved a backup and then ran a task that had been held for 22 s. On 0.7.0 its input was gone 1 s after its end. On this release at level 5 it stayed for 18 s. A collected file stayed for 18 or 19 s on both. Each ran twice.
+
+## The end of N4
+
+A backup now [holds its files](../backups-hold-files.md), so the holds above are gone, and with them the tests of their listings. `test_backup_files.py` restores after the store is destroyed.

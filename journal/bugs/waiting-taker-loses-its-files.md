@@ -19,3 +19,7 @@ That still left them on one disk. So each peer that keeps shard 0 now probes the
 **What else was considered.** Shards could keep a row for each expired result of a job that has takers. That would close the last gap, but needs a second mechanism beside the pins that are already stored. Shards could also stop all expiry while the store is away, but then its outage would fill their disks. Neither was built.
 
 **Tests.** In `JobOutputsTest`, `aJobIsPinnedHoweverYoungItIs`, `resultsThatExpireWhileTheStoreIsAwayArePinnedOnceItIsBack`, `aSweeperThatRestartsDuringAnOutageKeepsItsPins` and `anotherSweeperDeletesNothingWhileThosePinsMayStillCome`. `aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins` was expected to fail, and now runs a peer that stands by.
+
+## The end of files-2 and recheck-store-19
+
+From level 7 [the shards keep the list](../expired-results-leave-rows.md), so it needs no store and goes back in time with them. Both expected failures in `JobOutputsTest` are ordinary tests now.

@@ -145,11 +145,7 @@ def _write(transport: Transport, file: IO[bytes], folder: _Folder | None, files:
         head = _head(transport, pool)
         parts.insert(0, _save_shard(read, pool, 0, archive, nothing_moved))
         if objects.any_unnamed and head.keys() & {"file_hold", "has_file_store"}:
-            raise AllotError(
-                "invalid",
-                "a peer of 0.8.0 cannot give a backup its files;"
-                " give only the URLs of upgraded peers, or files=False",
-            )
+            raise _backup_files.old_peer()
         place = "none"
         if files and not objects.any_unnamed:
             objects.copy_all()

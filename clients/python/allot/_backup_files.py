@@ -40,6 +40,14 @@ def name_of(digest: str) -> str:
     return f"objects/{digest[:2]}/{digest}"
 
 
+def old_peer() -> AllotError:
+    return AllotError(
+        "invalid",
+        "a peer of 0.8.0 cannot give a backup its files;"
+        " give only the URLs of upgraded peers, or files=False",
+    )
+
+
 def try_once(transport: Transport, method: str, target: str, body: Json | None = None) -> None:
     """For a call that a backup can do without. A refusal is not repeated."""
     payload = None if body is None else json.dumps(body).encode()
@@ -136,9 +144,12 @@ class Saver:
             try:
                 data = _send(self._transport, "GET", target, None)["bytes"]
             except AllotError as error:
-                if error.code == "not_found":
-                    return None
-                raise
+                if error.code != "not_found":
+                    raise
+                # A peer that does not know the call has not said that the object is missing.
+                if not error.message.startswith("key:"):
+                    raise old_peer() from error
+                return None
             if is_named and digest_of(data) != key[-64:]:
                 raise AllotError("unavailable", f"{key} was damaged on its way from the pool")
             self._sink.put(digest_of(data), data)

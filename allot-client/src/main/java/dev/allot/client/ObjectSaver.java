@@ -113,10 +113,14 @@ final class ObjectSaver {
     try {
       bytes = failover.send(Call.get(OBJECTS).with("key", key).taking(HOLD)).bytes();
     } catch (ApiException e) {
-      if (e.error().code() == ApiError.Code.NOT_FOUND) {
-        return null;
+      if (e.error().code() != ApiError.Code.NOT_FOUND) {
+        throw e;
       }
-      throw e;
+      // A peer that does not know the call has not said that the object is missing.
+      if (!e.error().message().startsWith("key:")) {
+        throw oldPeer();
+      }
+      return null;
     }
     String digest = bytes == null ? null : FileSets.digest(bytes);
     if (bytes == null || digest == null || (named != null && !named.equals(digest))) {
@@ -125,6 +129,11 @@ final class ObjectSaver {
     sink.put(digest, bytes);
     digests.put(key, digest);
     return bytes;
+  }
+
+  static ApiException oldPeer() {
+    return ApiException.invalid(
+        "a peer of 0.8.0 cannot give a backup its files; give only the URLs of upgraded peers, or --without-files");
   }
 
   /** The digest of the object, if its key tells it. */

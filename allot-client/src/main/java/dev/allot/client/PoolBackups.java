@@ -147,8 +147,7 @@ public final class PoolBackups {
       }
       head = saveAuditShard(saver, first.pool(), parts::addFirst);
       if (saver.anyUnnamed && (head.fileHold() != null || head.hasFileStore() != null)) {
-        throw ApiException.invalid(
-            "a peer of 0.8.0 cannot give a backup its files; give only the URLs of upgraded peers, or --without-files");
+        throw ObjectSaver.oldPeer();
       }
       if (withFiles && !saver.anyUnnamed) {
         objects.copyAll();
