@@ -6,10 +6,8 @@ import shutil
 import socket
 import subprocess
 import tempfile
-import time
 import unittest
 import zipfile
-from collections.abc import Callable
 from pathlib import Path
 
 from allot import AllotError, Client, TaskRequest
@@ -81,13 +79,8 @@ class BackupFilesTest(unittest.TestCase):
         self.destroy()
         self.start("--label", "restored")
         self.allot("restore", backup, "--key", "key")
+        self.allot("resume", "--yes")
         return self.client()
-
-    def until(self, holds: Callable[[], bool]) -> None:
-        deadline = time.monotonic() + 120
-        while not holds():
-            self.assertLess(time.monotonic(), deadline)
-            time.sleep(0.2)
 
     def collect(self, pool: Client, text: str, job: str | None = None) -> str:
         task = pool.run(

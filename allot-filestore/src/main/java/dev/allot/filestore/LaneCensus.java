@@ -1,8 +1,5 @@
 package dev.allot.filestore;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,14 +17,13 @@ final class LaneCensus {
   /** What counts toward the quota. */
   final long chargedBytes;
 
-  /** Stable peers' copies of output. */
+  /** Stable peers' copies of output, but for those that only backups keep. */
   long outputBytes;
 
   /** Null if the lane has no {@link DoomedList}. */
   @Nullable Long doomedAtMs;
 
-  /** What only a backup of 0.8.0 kept at the last sweep. */
-  long sparedBytes;
+  private boolean sparesAny;
 
   LaneCensus(ObjectStore store, ObjectKeys keys) throws IOException {
     this(store, keys, _ -> true);
@@ -38,7 +34,9 @@ final class LaneCensus {
       throws IOException {
     this.keys = keys;
     whole = addAll(store.pages(keys.all()), goOn);
-    chargedBytes = Math.max(0, bytes - sparedBytes - outputBytes);
+    SparedObjects.Stored spared = sparesAny ? SparedObjects.read(store, keys) : SparedObjects.NONE;
+    outputBytes = Math.max(0, outputBytes - spared.outputBytes());
+    chargedBytes = Math.max(0, bytes - spared.bytes() - outputBytes);
   }
 
   private boolean addAll(ObjectStore.Pages pages, Predicate<ObjectStore.Listed> goOn)
@@ -56,10 +54,7 @@ final class LaneCensus {
 
   private void add(ObjectStore.Listed object) {
     if (object.key().startsWith(keys.backups())) {
-      if (object.key().startsWith(keys.spared())) {
-        sparedBytes =
-            requireNonNullElse(Longs.tryParse(object.key().substring(keys.spared().length())), 0L);
-      }
+      sparesAny |= object.key().equals(keys.spared());
       return;
     }
     newestAtMs = Math.max(newestAtMs, object.writtenAtMs());

@@ -132,7 +132,7 @@ final class LaneSweep {
           }
         });
     delete(doomed);
-    oldBackups.finish(census);
+    oldBackups.finish();
   }
 
   private void keepPin(String key) {

@@ -68,9 +68,8 @@ record ObjectKeys(long identity) {
     return all() + "backup/";
   }
 
-  /** Is followed by the bytes that only {@link OldBackupHold} keeps. */
   String spared() {
-    return backups() + "spared.";
+    return backups() + "spared";
   }
 
   String usage() {

@@ -25,7 +25,9 @@ final class OldBackupHold {
   private final ObjectStore store;
   private final ObjectKeys keys;
   private final NeededObjects held;
+  private final boolean anyHeld;
   private long sparedBytes;
+  private long sparedOutputBytes;
 
   OldBackupHold(ObjectStore store, HeldBackups backups, LaneCensus census, long storeTimeMs)
       throws IOException {
@@ -33,7 +35,8 @@ final class OldBackupHold {
     keys = census.keys;
     held = new NeededObjects(store, keys, census.objects);
     List<String> stored = Lists.transform(store.list(keys.backups()), ObjectStore.Listed::key);
-    if (!backups.any()) {
+    anyHeld = backups.any();
+    if (!anyHeld) {
       Parallel.forEach(stored, store::delete);
       return;
     }
@@ -79,17 +82,15 @@ final class OldBackupHold {
   /** Hears of each object that the pool itself no longer needs, and says whether it must stay. */
   boolean spares(ObjectStore.Listed object) {
     boolean spared = held.mayHave(object.key());
-    sparedBytes += spared && !object.key().endsWith(ObjectKeys.EXTRA) ? object.bytes() : 0;
+    sparedBytes += spared ? object.bytes() : 0;
+    sparedOutputBytes += spared && object.key().endsWith(ObjectKeys.EXTRA) ? object.bytes() : 0;
     return spared;
   }
 
-  /** Notes those bytes, which are no part of the lane's quota. */
-  void finish(LaneCensus census) throws IOException {
-    if (sparedBytes != census.sparedBytes) {
-      store.delete(keys.spared() + census.sparedBytes);
-      if (sparedBytes > 0) {
-        store.put(keys.spared() + sparedBytes, new byte[1]);
-      }
+  /** Call it after the last object. */
+  void finish() {
+    if (anyHeld) {
+      SparedObjects.write(store, keys, sparedBytes, sparedOutputBytes);
     }
   }
 }

@@ -1,23 +1,24 @@
 package dev.allot.filestore;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import dev.allot.api.Task;
 import dev.allot.files.Collected;
-import java.util.stream.Collectors;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import dev.allot.api.Task;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Draws what a pool and a backup do between the steps of sweeps. The model is the files that its
@@ -44,7 +45,10 @@ class SweepModelTest extends StoreCase {
       String id = "t" + round;
       String set = send(id);
       textsBySet.put(set, id);
-      tasks.add(random.nextBoolean() ? succeeded(id, set) : task(id, "waiting", "'send': ['" + set + "']"));
+      tasks.add(
+          random.nextBoolean()
+              ? succeeded(id, set)
+              : task(id, "waiting", "'send': ['" + set + "']"));
       step();
       age();
       try {
@@ -94,13 +98,16 @@ class SweepModelTest extends StoreCase {
 
   private Set<String> named() {
     return Stream.concat(
-            tasks.stream().map(task -> task.result() == null ? task.send().getFirst() : task.result().files()),
+            tasks.stream()
+                .map(
+                    task -> task.result() == null ? task.send().getFirst() : task.result().files()),
             expired.values().stream().map(Collected::set))
         .collect(Collectors.toSet());
   }
 
   private boolean isWhole(String set) {
-    return Files.exists(root.resolve(new ObjectKeys(1).set(set))) && Files.exists(fileOf(textsBySet.get(set)));
+    return Files.exists(root.resolve(new ObjectKeys(1).set(set)))
+        && Files.exists(fileOf(textsBySet.get(set)));
   }
 
   private BackupStore backupStore() {
