@@ -15,3 +15,5 @@
 **A try.** We [let a cancelled task's claim outlast its worker's removal](../three-tries-on-jobs.patch), and ran that in the simulator. The expected failure passed, but in `aCleanUpWaitsUntilASilentPeerHasAnsweredOrIsRemoved` none of three handlers ran once the peer was removed. The pool gets the same messages from a dead machine as from a paused one, which is none, so every cancel beside a lost machine would block its clean-up for ever. We undid it. A watchdog outside the peer would be a new mechanism, and was not built. It would stall with a machine that is paused whole.
 
 **Tests.** `FollowerTimingStoriesTest.aCleanUpWaitsUntilASilentPeerHasAnsweredOrIsRemoved`. `aCleanUpDoesNotOverlapATaskOfAStalledPeer` is expected to fail. I did not repeat the trial on real peers.
+
+**Closed by the [lease](../task-lease.md),** which ends before the removal. `FollowerTimingStoriesTest.aCleanUpDoesNotOverlapATaskOfAStalledPeer` is now an ordinary test.

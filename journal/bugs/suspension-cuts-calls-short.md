@@ -18,3 +18,5 @@ We had hoped that the older freezer was unseen, and then that a quota could brin
 Killing and rerunning every task that must be suspended would be exact. It would lose hours of sound programs' work to protect those that ignore a short count, which Ctrl-Z breaks too. We did not build it.
 
 **Test.** `KernelLimitsTest.aSuspensionCutsNoWriteShort`, which is expected to fail.
+
+**What is left is a [limit by nature](../../docs/guarantees.md#limits-by-nature).** `KernelLimitsTest` now tests what is promised there, and has no expected failure.

@@ -57,11 +57,11 @@ class OpenBugs(PoolTestCase):
         options = ("--lane=a", "--array=1-2", "--wait", f"--cwd={spell(shared.name)}")
         self.assert_no_success("submit", *options, "--", "sh", script.name)
 
-    @unittest.expectedFailure
-    def test_a_leftover_that_fails_fails_its_task(self) -> None:
-        """N25: only the main process's exit code counts."""
-        script = "(sleep 0.2; exit 3) &"
-        self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
+    def test_a_leftover_is_awaited_and_fails_only_a_script_that_waits_for_it(self) -> None:
+        command = ("submit", "--lane=a", "--wait", "--", "sh", "-c")
+        script = "(sleep 0.2; echo late; exit 3) &"
+        self.assertIn("late", self.allot(*command, script))
+        self.assert_no_success(*command, script + " wait $!")
 
     def test_a_follower_by_id_waits_for_the_later_tasks_of_its_call(self) -> None:
         self.client.submit([TaskRequest("a", ["true"], job="by-id")])

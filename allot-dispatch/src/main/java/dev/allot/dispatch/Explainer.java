@@ -289,7 +289,9 @@ final class Explainer {
   }
 
   private String lackOfCgroups() {
-    return troubles.stream().map(Trouble::what).anyMatch(OwnerMessage.Spare.NO_CPU_CGROUP::equals)
+    return troubles.stream()
+            .map(Trouble::what)
+            .anyMatch(what -> what.startsWith(OwnerMessage.Spare.NO_CPU_CGROUP))
         ? ". Some peers can slow no command, as they have no CPU cgroup; `allot status` lists them"
         : "";
   }

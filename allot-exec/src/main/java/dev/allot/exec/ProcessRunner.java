@@ -26,6 +26,7 @@ import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
 import dev.allot.exec.run.Launcher;
+import dev.allot.exec.run.MachineEnd;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
@@ -72,6 +73,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final long spareMb;
   private final long lastResortMb;
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
+  private final MachineEnd machineEnd = new MachineEnd();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
   /**
@@ -252,6 +254,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
   }
 
+  /** Says that the peer has had a signal to end, which its tasks may be about to get too. */
+  public void expectEnd() {
+    machineEnd.expect();
+  }
+
   @Override
   public void renewLease(long forMicros) {
     lease.renew(TimeUnit.MICROSECONDS.toNanos(forMicros));
@@ -372,6 +379,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               cellMaker,
               new CellPool(cellMaker, config.slots(), background),
               new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer),
+              machineEnd,
               background);
       launcher = ready;
     }
@@ -393,6 +401,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     if (ready != null) {
       ready.cells().expire();
       ready.cellMaker().review();
+      // A stray signal must not count against the commands of hours later.
+      var _ = ready.cellMaker().zygote().toldToEndAtNanos();
     }
   }
 

@@ -89,6 +89,7 @@ public interface Runner {
    * @param laneId the lane's number from {@link dev.allot.lane.Identities}, which no other lane has
    * @param account the account that the lane file names, in place of that identity
    * @param memoryMb the limit, beyond which the task fails
+   * @param askedMemoryMb the limit that the task itself names, if any
    * @param speed its first, as in {@link Run#setSpeed}
    * @param jobId not positive unless its job has an id
    * @param imagePinned whether its sender named no digest, so that the pool chose one
@@ -107,6 +108,7 @@ public interface Runner {
       int laneId,
       @Nullable String account,
       long memoryMb,
+      @Nullable Integer askedMemoryMb,
       double speed,
       long jobId,
       boolean imagePinned,
@@ -138,6 +140,7 @@ public interface Runner {
           laneId,
           account,
           memoryMb,
+          task.resources().memoryMb(),
           1,
           0,
           ImagePin.in(task.tags()) != null,
@@ -175,6 +178,7 @@ public interface Runner {
           laneId,
           account,
           memoryMb,
+          askedMemoryMb,
           first,
           job,
           imagePinned,
@@ -307,6 +311,21 @@ public interface Runner {
 
     /** How long in all it was ready to run but kept from a CPU, while its speed was under 1. */
     long keptFromCpuMs();
+
+    /**
+     * The further time that slowing may have cost it, if its threads work in lock step and so all
+     * lose what any one does.
+     */
+    default long unsureMs() {
+      return 0;
+    }
+
+    /**
+     * After its exit, whether that came of its machine's or its launcher's end, and is no result.
+     */
+    default boolean interrupted() {
+      return false;
+    }
 
     /** How long in all it waited for the peer: to be started, or to have its output taken. */
     long heldUpMicros();

@@ -51,10 +51,8 @@ public sealed interface OwnerMessage extends Message {
    * @param trouble why it takes no tasks, if an operator should know
    */
   record Spare(int vacant, List<Offer> offers, @Nullable String trouble) implements OwnerMessage {
-    /** The one trouble that a waiting task's explanation names too. */
-    public static final String NO_CPU_CGROUP =
-        "cannot slow commands, as it has no CPU cgroup, so a team that wants its share back there"
-            + " waits for tasks to end. Run it as root, or under systemd with Delegate=yes";
+    /** How the one trouble begins that a waiting task's explanation names too. */
+    public static final String NO_CPU_CGROUP = "cannot slow commands, as it has no CPU cgroup";
   }
 
   /** A shard's last owner names the claims whose orders it never sent, and now never will. */

@@ -61,6 +61,7 @@ public final class Node implements AutoCloseable {
   private final Log log;
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final Departure departure;
+  private Runnable expectEnd = () -> {};
 
   /** Runs a peer until it has left the pool, after a drain or SIGTERM. */
   public static void run(NodeConfig config) throws IOException {
@@ -138,6 +139,7 @@ public final class Node implements AutoCloseable {
     RocksStore store = own(new RocksStore(data.store(), loop, log));
     StateFiles state = own(new StateFiles(data.state(), loop, log));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
+    expectEnd = runner::expectEnd;
     runner.useImages(
         own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), log)));
     ProcessTrace trace = own(new ProcessTrace(loop, log, config.recordRuns()));
@@ -250,6 +252,7 @@ public final class Node implements AutoCloseable {
   /** The JVM would exit with the signal's number, but a peer that left as asked has succeeded. */
   private void onSignal(NodeConfig config, CompletableFuture<Void> closed) {
     if (!closed.isDone()) {
+      expectEnd.run();
       departure.within(config.grace());
       closed.join();
       Runtime.getRuntime().halt(departure.await() ? 0 : EXIT_NOT_DRAINED);

@@ -136,9 +136,12 @@ final class Execution implements Tenant {
     return !shape.neverSlowed() && assignment.team().slowable();
   }
 
-  /** A task that has been told to end needs the CPU to save its work. */
+  /** A task needs the CPU in its overtime, and to save its work once it has been told to end. */
   @Override
   public Standing standing() {
+    if (run != null && run.overtime()) {
+      return new Standing(Standing.OWED_IN_FULL, true, standing.modest());
+    }
     return ending()
         ? new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest())
         : standing;

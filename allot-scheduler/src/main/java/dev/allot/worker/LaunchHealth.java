@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class LaunchHealth {
   private static final long FIRST_SET_ASIDE_MS = 1_000;
   private static final long MAX_SET_ASIDE_MS = 60_000;
+  private static final String NO_CGROUP =
+      OwnerMessage.Spare.NO_CPU_CGROUP
+          + ", so a team that wants its share back there waits for tasks to end. Its log says why."
+          + " It needs a cgroup to itself that it may write to, as from systemd's Delegate=yes, or"
+          + " from a container whose /sys/fs/cgroup is writable";
 
   private final Context context;
   private final boolean canSlow;
@@ -40,7 +45,7 @@ final class LaunchHealth {
     if (setAsideForMs > 0) {
       return "cannot start commands: " + reason;
     }
-    return canSlow || !ranCommands ? null : OwnerMessage.Spare.NO_CPU_CGROUP;
+    return canSlow || !ranCommands ? null : NO_CGROUP;
   }
 
   void launched(ProcessSpec process) {

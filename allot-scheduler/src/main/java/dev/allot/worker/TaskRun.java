@@ -38,6 +38,12 @@ final class TaskRun {
 
   private static final long STORING_STEP_MICROS = 100_000;
 
+  /** It may get this many time limits of slot-time, while others keep it from full speed. */
+  private static final int MOST_LIMITS_IN_DOUBT = 10;
+
+  /** In overtime, what is left of its limit may stay tiny for long. */
+  private static final long LEAST_OVERTIME_STEP_MICROS = 100_000;
+
   /** A shorter delay is part of any launch, and no stall of the peer. */
   private static final long STALL_MICROS = 100_000;
 
@@ -69,6 +75,7 @@ final class TaskRun {
   /** A sleep has no measured peak, so what it held at its end stands for that. */
   private long lastOfSleepMb;
 
+  private boolean overtime;
   private boolean requeued;
   private @Nullable TaskSignal warningToCome;
   private Runner.@Nullable Run process;
@@ -244,6 +251,14 @@ final class TaskRun {
             process.longOutput(Output.Stream.STDOUT), process.longOutput(Output.Stream.STDERR));
   }
 
+  /**
+   * Whether it has had its time limit's worth of CPU, but slowing may have made that useless. It
+   * needs full speed for what is left. See journal/time-limits-of-slowed-tasks.md.
+   */
+  boolean overtime() {
+    return overtime;
+  }
+
   boolean ending() {
     return stop != null;
   }
@@ -368,7 +383,11 @@ final class TaskRun {
     } else if (process != null && timeLimitMs != null && !paused) {
       Runner.Run run = process;
       // Only fresh figures say how much of the time it was kept from a CPU.
-      long dueMicros = limitLeftMicros(run) - warningLeadMicros();
+      long leftMicros = limitLeftMicros(run);
+      long dueMicros =
+          overtime
+              ? Math.max(LEAST_OVERTIME_STEP_MICROS, leftMicros - warningLeadMicros())
+              : leftMicros - Math.max(warningLeadMicros(), doubtMs() * 1000);
       timer = loop.afterMicros(Math.max(0, dueMicros), () -> run.measure(this::onLimit));
     }
   }
@@ -386,6 +405,7 @@ final class TaskRun {
     if (process != null && limitLeftMicros(process) <= 0) {
       stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
     } else {
+      overtime |= process != null && limitLeftMicros(process) <= doubtMs() * 1000;
       setTimer();
     }
   }
@@ -411,11 +431,23 @@ final class TaskRun {
     long heldBackMs = process == null ? 0 : process.heldBackMs();
     return timeLimitMs == null
         ? Long.MAX_VALUE
-        : (timeLimitMs + keptFromCpuMs + heldBackMs) * 1000 + heldUpMicros - reading.activeMicros();
+        : (timeLimitMs + keptFromCpuMs + doubtMs() + heldBackMs) * 1000
+            + heldUpMicros
+            - reading.activeMicros();
+  }
+
+  private long doubtMs() {
+    return process == null || timeLimitMs == null
+        ? 0
+        : Math.min(process.unsureMs(), (MOST_LIMITS_IN_DOUBT - 1) * timeLimitMs);
   }
 
   private String overLimit() {
-    return Cause.TIME_LIMIT.reason + Times.format(requireNonNull(timeLimitMs));
+    String limit = Cause.TIME_LIMIT.reason + Times.format(requireNonNull(timeLimitMs));
+    return process != null && process.unsureMs() > doubtMs()
+        ? "%s, of which it had %d times the slot-time, but slowed; try --no-suspend"
+            .formatted(limit, MOST_LIMITS_IN_DOUBT)
+        : limit;
   }
 
   private long sleepLengthMs() {
@@ -458,6 +490,9 @@ final class TaskRun {
     long overMicros = Math.max(0, -limitLeftMicros(told, exit.keptFromCpuMs(), heldUpMicros));
     if (process != null && !stopsForItself() && overMicros > 0 && exit.peerFault() == null) {
       stop = new Stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, told);
+    }
+    if (process != null && process.interrupted()) {
+      stop = new Stop(Cause.PEER_STOPPED, Cause.PEER_STOPPED.reason, KILLED_EXIT_CODE, told);
     }
     double givenMicros = last.givenMicros();
     double ownMicros = process == null ? 0 : last.activeMicros() - exit.keptFromCpuMs() * 1e3;

@@ -41,6 +41,7 @@ class TaskRunTest {
   private final List<String> calls = new ArrayList<>();
   private final Map<String, Long> figures = new HashMap<>();
   private Consumer<Runner.Exit> onExit = _ -> {};
+  private Runnable onMeasured = () -> {};
   private long leaseEndMicros = Long.MAX_VALUE;
 
   @Test
@@ -58,6 +59,45 @@ class TaskRunTest {
     assertThat(outcome().exitCode()).isZero();
     assertThat(outcome().meteredMs()).isEqualTo(3_000);
     assertThat(outcome().suspendedMs()).isEqualTo(10_000);
+  }
+
+  @Test
+  void anEndThatCameOfItsMachinesIsNoResult() {
+    start(COMMAND, 1);
+    figures.put("interrupted", 1L);
+    exit(false, 0, 0);
+
+    assertThat(outcome().cause()).isEqualTo(Outcome.Cause.PEER_STOPPED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 29, false", "10000, 31, true", "1000000, 109, false", "1000000, 111, true"})
+  void timeThatSlowingMayHaveWastedIsNoPartOfTheLimitUpToTenLimits(
+      long unsureMs, long seconds, boolean overLimit) {
+    start(COMMAND.toBuilder().timeLimitMs(10_000L).build(), 0.5);
+    figures.put("keptFromCpuMs", 10_000L);
+    figures.put("unsureMs", unsureMs);
+    loop.stallMs(seconds * 1000);
+    exit(false, 0, 0);
+
+    assertThat(outcome().exitCode()).isEqualTo(overLimit ? 124 : 0);
+  }
+
+  @Test
+  void aRunIsInOvertimeOnceOnlyDoubtKeepsItWithinItsLimit() {
+    TaskRun run = start(COMMAND.toBuilder().timeLimitMs(10_000L).build(), 0.5);
+    figures.putAll(Map.of("keptFromCpuMs", 10_000L, "unsureMs", 10_000L));
+    loop.runForMs(10_000);
+    onMeasured.run();
+    assertThat(run.overtime()).isFalse();
+    loop.runForMs(10_000);
+    onMeasured.run();
+    assertThat(run.overtime()).isTrue();
+    assertThat(calls).doesNotContain("terminate");
+
+    loop.runForMs(10_000);
+    onMeasured.run();
+    assertThat(calls).contains("terminate");
   }
 
   @Test
@@ -337,8 +377,11 @@ class TaskRunTest {
           onExit = (Consumer<Runner.Exit>) arguments[1];
           return Reflection.newProxy(
               Runner.Run.class,
-              (_, method, _) -> {
+              (_, method, given) -> {
                 calls.add(method.getName());
+                if (method.getName().equals("measure")) {
+                  onMeasured = (Runnable) given[0];
+                }
                 if (method.getReturnType() == boolean.class) {
                   return figures.containsKey(method.getName());
                 }

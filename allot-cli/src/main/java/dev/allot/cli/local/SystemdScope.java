@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Gives a peer a cgroup of its own, without which it cannot limit or slow tasks under cgroup v2.
- * That is only for root, as an ordinary user's scopes end at the user's last logout.
+ * That is only for root, as an ordinary user's scopes end at the user's last logout. A scope has no
+ * main process, so a shutdown signals the tasks too, and they run again.
  */
 final class SystemdScope {
   private static final String RUN =

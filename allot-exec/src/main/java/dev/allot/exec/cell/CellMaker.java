@@ -194,6 +194,10 @@ public final class CellMaker implements AutoCloseable {
     return isolation;
   }
 
+  public Zygote zygote() {
+    return zygote;
+  }
+
   public Path cellsFolder() {
     return cells;
   }

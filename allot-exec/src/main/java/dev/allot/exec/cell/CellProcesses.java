@@ -206,6 +206,21 @@ public final class CellProcesses {
     groups.setHeld(false);
   }
 
+  /**
+   * Whether it holds more than this, with no cgroup to prevent that. A sample counts shared pages
+   * for each process, and the true count takes long, so that is made only if the sample is over.
+   */
+  public boolean holdsUnlimited(Sample sample, long limitBytes) {
+    return !groups.countsMemory()
+        && sample.memoryBytes() > limitBytes
+        && list().stream().mapToLong(CellProcesses::ownKb).sum() << 10 > limitBytes;
+  }
+
+  private static long ownKb(long pid) {
+    long kb = ProcessTree.proportionalKb(pid);
+    return kb >= 0 ? kb : ProcessTree.status(pid).sum("RssAnon:", "RssShmem:");
+  }
+
   public Sample sample() throws IOException {
     long residentKb = 0;
     long threads = 0;

@@ -96,6 +96,22 @@ public final class ProcessTree {
     return new Counters(read(Path.of("/proc/" + pid, "status")));
   }
 
+  /** A bit for each signal that it has been sent and keeps blocked, or all if it has ended. */
+  public static long pendingSignals(long pid) {
+    String status = read(Path.of("/proc/" + pid, "status"));
+    String name = "\nShdPnd:\t";
+    int at = status.indexOf(name) + name.length();
+    return at < name.length() || status.contains("\nState:\tZ")
+        ? -1
+        : Long.parseUnsignedLong(status, at, status.indexOf('\n', at), 16);
+  }
+
+  /** Its part of the memory that it may share with others, or -1 if the peer may not ask. */
+  public static long proportionalKb(long pid) {
+    String rollup = read(Path.of("/proc/" + pid, "smaps_rollup"));
+    return rollup.contains("Pss_Anon:") ? new Counters(rollup).sum("Pss_Anon:", "Pss_Shmem:") : -1;
+  }
+
   public static Load load(List<Long> pids) {
     long ticks = 0;
     int runnable = 0;

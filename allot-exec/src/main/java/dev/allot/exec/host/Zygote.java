@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The process that cells are forked from. It ends with the peer, however that comes, and the kernel
@@ -30,10 +31,15 @@ public final class Zygote implements AutoCloseable {
   private static final long SIG_IGN = 1;
   private static final int WAIT_FOR_CLONES = 0x40000000;
 
+  /** A bit for each signal by which a machine's end begins. */
+  private static final long ENDINGS =
+      1L << (Linux.SIGHUP - 1) | 1L << (Linux.SIGINT - 1) | 1L << (Linux.SIGTERM - 1);
+
   private final Proxy proxy;
   private final long janitorPid;
   private final ExecutorService lifeline;
   private volatile boolean closed;
+  private volatile @Nullable Long toldToEndAtNanos;
   private boolean stopping;
 
   private Zygote(Proxy proxy, long janitorPid, ExecutorService lifeline) {
@@ -137,6 +143,28 @@ public final class Zygote implements AutoCloseable {
 
   public synchronized boolean hasEnded() {
     return proxy.hasEnded();
+  }
+
+  /**
+   * When it was last found to have been told to end, or to have ended. It blocks every signal, so
+   * the kernel shows one as soon as it is sent.
+   */
+  public @Nullable Long toldToEndAtNanos() {
+    if ((ProcessTree.pendingSignals(proxy.pid()) & ENDINGS) != 0) {
+      toldToEndAtNanos = System.nanoTime();
+      CallList list = new CallList();
+      CallList.Label next = new CallList.Label();
+      list.mark(next);
+      list.call(Syscall.RT_SIGTIMEDWAIT, list.words(ENDINGS), 0, list.words(0, 0), SIGSET_BYTES)
+          .ifGreater(next);
+      list.end();
+      try {
+        run(list);
+      } catch (IOException _) {
+        // It has ended.
+      }
+    }
+    return toldToEndAtNanos;
   }
 
   /** The processes whose cell's first process was killed before them. */

@@ -41,7 +41,11 @@ public record Cgroups(
   public static Cgroups ofPeer(CpuPriority priority, Log log) {
     Cgroup freezer = usable(Cgroup.UNIFIED, priority, "tasks are paused with SIGSTOP", log);
     return new Cgroups(
-        usable("memory", priority, "tasks get no memory limit", log),
+        usable(
+            "memory",
+            priority,
+            "tasks get no default memory limit, and --memory is checked only now and then",
+            log),
         usable("pids", priority, "tasks' processes are counted only now and then", log),
         usable("cpu", priority, "tasks cannot be slowed, and share the CPU by their threads", log),
         freezer,

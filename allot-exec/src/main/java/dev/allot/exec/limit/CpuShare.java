@@ -37,6 +37,7 @@ public final class CpuShare {
   private boolean wasAsleep;
   private double lostSeconds;
   private double keptSeconds;
+  private double unsureSeconds;
 
   /**
    * @param coresPerSlot at most 1
@@ -96,6 +97,9 @@ public final class CpuShare {
       double lost = wanted - Math.min(progress, seconds + NOISE_SECONDS);
       lostSeconds = Math.max(lostSeconds + lost, keptSeconds - MEMORY_SECONDS);
       keptSeconds = Math.max(keptSeconds, lostSeconds);
+      // At worst its threads took turns to wait for a CPU, and each held up all the others.
+      int others = Math.clamp(runnable, 1, slots) - 1;
+      unsureSeconds += Math.clamp(others * lost, 0, Math.max(0, seconds - lost));
     }
     slowedInSpan = false;
     wasAsleep = runnable == 0 && cpuSeconds == 0;
@@ -123,5 +127,10 @@ public final class CpuShare {
   /** How much sooner it would have got this far, had its slots been whole. */
   public long keptFromCpuMs() {
     return Math.round(keptSeconds * 1000);
+  }
+
+  /** How much sooner still, if its threads work in lock step. */
+  public long unsureMs() {
+    return Math.round(unsureSeconds * 1000);
   }
 }

@@ -14,6 +14,8 @@ public final class Linux {
   public static final int F_GETFD = 1;
 
   public static final int CLOCK_MONOTONIC = 1;
+  public static final int SIGHUP = 1;
+  public static final int SIGINT = 2;
   public static final int SIGKILL = 9;
   public static final int SIGTERM = 15;
   public static final int SIGCHLD = 17;

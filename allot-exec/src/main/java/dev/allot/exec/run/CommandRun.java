@@ -56,6 +56,7 @@ public final class CommandRun implements Runner.Run {
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile boolean evicted;
+  private volatile boolean interrupted;
   private volatile boolean storing;
   private volatile @Nullable String uncollected;
   private volatile Map<Output.Stream, LongOutput> longOutput = Map.of();
@@ -148,6 +149,12 @@ public final class CommandRun implements Runner.Run {
   }
 
   @Override
+  public long unsureMs() {
+    Supervision seen = supervision;
+    return seen == null ? 0 : seen.cpu().unsureMs();
+  }
+
+  @Override
   public long heldUpMicros() {
     return times.heldUpMicros();
   }
@@ -206,6 +213,11 @@ public final class CommandRun implements Runner.Run {
   @Override
   public boolean evicted() {
     return evicted;
+  }
+
+  @Override
+  public boolean interrupted() {
+    return interrupted;
   }
 
   /** False if the command surely never began. */
@@ -370,10 +382,17 @@ public final class CommandRun implements Runner.Run {
         return neverBegun();
       }
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
-      var limits = new LimitWatch(cell, desired, processLimit, launcher.cellMaker().marginBytes());
+      var limits =
+          new LimitWatch(
+              cell,
+              desired,
+              launch.askedMemoryMb(),
+              processLimit,
+              launcher.cellMaker().marginBytes());
       Supervision begun =
           new Supervision(cell, spawn, desired, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
+      long beganAtNanos = System.nanoTime();
       begun.run(launch.process().stdinBytes(), output, launcher.background());
       Staging staged = staging;
       storing = staged != null && staged.collects();
@@ -404,9 +423,11 @@ public final class CommandRun implements Runner.Run {
               begun.code(), spawn, launcher.scratch(), scratch, tenant.user(), diskFull)) {
         return faulted(begun.code(), "it found no space, as others had filled its peer's disk");
       }
-      CannotRun unstored = storeFiles(cell);
+      interrupted = breach == null && endedWithMachine(launcher, begun, beganAtNanos);
+      CannotRun unstored = interrupted ? null : storeFiles(cell);
       reusable =
-          begun.leftCellReady()
+          !interrupted
+              && begun.leftCellReady()
               && breach == null
               && shortage == null
               && unstored == null
@@ -428,6 +449,18 @@ public final class CommandRun implements Runner.Run {
         launcher.cellMaker().leftovers().limitAllTasks();
       }
     }
+  }
+
+  private boolean endedWithMachine(Launcher launcher, Supervision seen, long beganAtNanos)
+      throws InterruptedException {
+    if (seen.terminated() || desired.killWanted()) {
+      return false;
+    }
+    // Only with no isolation can a task kill its cell's first process itself.
+    return (seen.lostCell() && launcher.cellMaker().isolation() != Isolation.NONE)
+        || launcher
+            .machineEnd()
+            .struck(launcher.cellMaker().zygote(), seen.code(), beganAtNanos, seen.lifeNanos());
   }
 
   /** Null if the task needs something that only its own launch can give, or must give it back. */

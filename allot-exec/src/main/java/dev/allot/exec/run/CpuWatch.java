@@ -31,6 +31,7 @@ public final class CpuWatch {
   private long cpuMs;
   private int runnable;
   private volatile long keptFromCpuMs;
+  private volatile long unsureMs;
   private long idleNanos;
 
   public CpuWatch(Cell cell, Spawn spawn, CpuShare share) {
@@ -116,10 +117,16 @@ public final class CpuWatch {
     lookedAtNanos = atNanos;
     cpuMs = totalCpuMs;
     keptFromCpuMs = share.keptFromCpuMs();
+    unsureMs = share.unsureMs();
   }
 
   /** Any thread may ask. */
   public long keptFromCpuMs() {
     return keptFromCpuMs;
+  }
+
+  /** The same. */
+  public long unsureMs() {
+    return unsureMs;
   }
 }

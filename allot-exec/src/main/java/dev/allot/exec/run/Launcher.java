@@ -8,7 +8,12 @@ import java.util.concurrent.Executor;
 
 /** All that a peer needs to run commands. It is made at once, and replaced as a whole. */
 public record Launcher(
-    TaskUsers users, CellMaker cellMaker, CellPool cells, ScratchWatch scratch, Executor background)
+    TaskUsers users,
+    CellMaker cellMaker,
+    CellPool cells,
+    ScratchWatch scratch,
+    MachineEnd machineEnd,
+    Executor background)
     implements AutoCloseable {
   @Override
   public void close() {

@@ -6,6 +6,7 @@ import dev.allot.exec.cell.DeadMansSwitch;
 import dev.allot.exec.limit.KillOrder;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at a task's memory and processes now and then, and more often near its memory ceiling.
@@ -33,6 +34,7 @@ public final class LimitWatch {
 
   private final Cell cell;
   private final DesiredState desired;
+  private final @Nullable Integer askedMb;
   private final long processLimit;
   private final long patienceNanos;
   private long wantedCeilingBytes = NO_CEILING;
@@ -46,9 +48,16 @@ public final class LimitWatch {
   private volatile boolean atCeiling;
 
   /**
+   * @param askedMb the task's own limit of memory, which is kept here if no cgroup does that
    * @param marginBytes how far tasks can pass their ceilings before the kernel kills one
    */
-  public LimitWatch(Cell cell, DesiredState desired, long processLimit, long marginBytes) {
+  public LimitWatch(
+      Cell cell,
+      DesiredState desired,
+      @Nullable Integer askedMb,
+      long processLimit,
+      long marginBytes) {
+    this.askedMb = askedMb;
     patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
     this.cell = cell;
     this.desired = desired;
@@ -142,6 +151,8 @@ public final class LimitWatch {
     peakBytes = Math.max(peakBytes, sample.memoryBytes());
     if (sample.threads() > processLimit) {
       desired.fail(CommandRun.overProcesses(processLimit));
+    } else if (askedMb != null && cell.processes().holdsUnlimited(sample, (long) askedMb << 20)) {
+      desired.fail("killed for lack of memory; its limit is " + askedMb + " MiB");
     } else if (cell.groups().ranOutOfMemory() || cell.groups().ranOutOfProcesses()) {
       // The rest of the task must not go on as if nothing had happened.
       desired.kill();

@@ -54,6 +54,7 @@ final class Supervision {
   private boolean everThawed;
   private boolean terminated;
   private boolean killing;
+  private boolean lostCell;
   private boolean pipesEmptyAtEnd;
   private int killedEarlier;
   private long giveUpAtNanos;
@@ -85,6 +86,11 @@ final class Supervision {
   /** Whether SIGTERM was sent before the task had ended. */
   boolean terminated() {
     return terminated;
+  }
+
+  /** Whether the cell's first process was killed, and took unfinished work with it. */
+  boolean lostCell() {
+    return lostCell && (!spawn.mainEnded() || cutShort());
   }
 
   long lifeNanos() {
@@ -213,6 +219,7 @@ final class Supervision {
         limits.onShortage();
       }
       if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
+        lostCell = true;
         return;
       }
       // The kernel looks at the pipes after the connection, so after the last reply was sent.

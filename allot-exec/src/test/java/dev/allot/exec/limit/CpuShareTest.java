@@ -36,6 +36,15 @@ class CpuShareTest {
   }
 
   @Test
+  void onlyThreadsThatWentWithoutACpuSideBySideMayHaveLostMore() {
+    assertThat(after(new CpuShare(4, 1), 2, 4, 0.5).unsureMs()).as("all the rest").isEqualTo(5000);
+    assertThat(after(new CpuShare(4, 1), 3.8, 4, 0.5).unsureMs()).isEqualTo(1500);
+    assertThat(after(new CpuShare(4, 1), 4, 4, 0.5).unsureMs()).as("on idle cores").isZero();
+    assertThat(after(new CpuShare(4, 1), 0.5, 1, 0.5).unsureMs()).as("one thread").isZero();
+    assertThat(after(new CpuShare(4, 1), 2, 4, 1).unsureMs()).as("not slowed").isZero();
+  }
+
+  @Test
   void aSlowLookCostsNoTaskItsPreference() {
     CpuShare share = new CpuShare(1, 1);
     share.observe(0.5, 0.1, 1, 1);

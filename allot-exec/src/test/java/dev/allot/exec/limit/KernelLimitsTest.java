@@ -3,6 +3,7 @@ package dev.allot.exec.limit;
 import static dev.allot.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsers;
@@ -12,18 +13,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a task should be spared, and is not, for want of help from Linux. */
+/** What still holds at the limits by nature of docs/guarantees.md. */
 class KernelLimitsTest extends RunnerCase {
   @Test
-  @ExpectedToFail("N19, K7: the freezer interrupts a system call, as a signal does")
-  void aSuspensionCutsNoWriteShort() throws Exception {
+  void aWriteThatASuspensionCutsShortSaysHowFarItGotAndLosesNothing() throws Exception {
     Path go = Folders.create(folder.resolve("open"), "rwxrwxrwx").resolve("go");
     String script =
         """
-        perl -e 'print STDERR syswrite(STDOUT, "x" x 9000000)' |
-          { head -c 1; until [ -e $1 ]; do sleep 0.02; done; cat >/dev/null; }
+        perl -e '$n += syswrite(STDOUT, "x" x (9000000 - $n)) while $n < 9000000' |
+          { head -c 1; until [ -e $1 ]; do sleep 0.02; done; wc -c; }
         """;
     TestRunner.Started task = peer.start(shell("a", script, go));
     TestRunner.await(() -> peer.printed(task).equals("x"));
@@ -33,12 +32,11 @@ class KernelLimitsTest extends RunnerCase {
     task.run().thaw();
     Files.createFile(go);
 
-    assertThat(task.exit().join().errors()).isEqualTo("9000000");
+    assertThat(task.exit().join().output()).isEqualTo("x8999999\n");
   }
 
   @Test
-  @ExpectedToFail("N26: Linux does not date a process's end, so a starved parent sees it late")
-  void aTaskIsTimedToItsEndThoughItsCellsFirstProcessGetsNoCpu() throws Exception {
+  void aTaskIsTimedUntilItsCellsFirstProcessSeesItsEndAndNoLonger() throws Exception {
     String seconds = TestRunner.uniqueSeconds();
     TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
     TestRunner.await(() -> !TestRunner.sleepers(seconds).isEmpty());
@@ -46,25 +44,26 @@ class KernelLimitsTest extends RunnerCase {
     long first = main.parent().orElseThrow().pid();
     TestRunner.onHost("kill -STOP $1; kill $2", first, main.pid());
     TestRunner.await(() -> TestRunner.sleepers(seconds).isEmpty());
-    long livedMicros = task.run().spanMicros();
-    TestRunner.onHost("sleep 1; kill -CONT $1", first);
-    task.exit().join();
+    TestRunner.onHost("kill -CONT $1", first);
+    Runner.Exit exit = task.exit().join();
 
-    assertThat(task.run().spanMicros()).isLessThan(livedMicros + 500_000);
+    assertThat(exit.code()).isEqualTo(143);
+    assertThat(exit.endedAgoMicros())
+        .as("the wait for a witness")
+        .isGreaterThanOrEqualTo(1_000_000);
   }
 
   @Test
-  @ExpectedToFail("N20: a refused fork returns before the peer hears of it")
-  void aTaskTakesNoStepAfterARefusedFork() throws IOException {
+  void aTaskFailsWhateverItDoesAfterARefusedFork() throws IOException {
     assumeCgroup("pids");
-    Path marks = Folders.create(folder.resolve("marks"), "rwxrwxrwx");
-    String perl = "while (defined($pid = fork)) { $pid or sleep } mkdir shift";
+    String perl = "while (defined($pid = fork)) { $pid or sleep } exit 0";
     var limits = new TaskLimits(null, null, 4);
     try (var tight =
         new TestRunner(folder.resolve("pool/tight"), means(), TaskUsers.DEFAULT, limits)) {
       for (int run = 0; run < 20; run++) {
-        var _ = tight.sh("exec perl -e \"$1\" $2/done", perl, marks);
-        assertThat(marks).isEmptyDirectory();
+        Runner.Exit exit = tight.sh("exec perl -e \"$1\"", perl);
+        assertThat(exit.code()).isEqualTo(137);
+        assertThat(exit.reason()).isEqualTo("over its limit of 4 processes and threads");
       }
     }
   }

@@ -42,6 +42,19 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
+  void withNoCgroupsATaskIsHeldToTheMemoryThatItAskedFor() throws IOException {
+    String forking =
+        "exec perl -e '$x = \"x\"; $x x= $ARGV[0] << 20; fork; fork; sleep $ARGV[1]; 1 while wait > 0' $1 $2";
+    var means = new TestRunner.Means(isolation(), false);
+    try (var bare = new TestRunner(folder.resolve("pool/bare"), means)) {
+      assertThat(bare.run(limited("a", 100, forking, 200, 300)).reason())
+          .isEqualTo("killed for lack of memory; its limit is 100 MiB");
+      assertThat(bare.run(limited("a", 100, forking, 60, 1)).code()).as("shared pages").isZero();
+    }
+  }
+
+  @Test
   void oneThatPassesALimitAfterSigtermWasStillToldToEnd() throws Exception {
     assumeCgroup("memory");
     String greedy = "trap '" + taking(200) + "; exit' TERM; echo up; while :; do sleep 1; done";

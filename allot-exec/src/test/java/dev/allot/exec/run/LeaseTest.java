@@ -103,6 +103,7 @@ class LeaseTest extends RunnerCase {
       assertThat(sleepers(seconds)).hasSize(1);
 
       assertThat(task.exit().join().code()).isEqualTo(137);
+      assertThat(task.run().interrupted()).isTrue();
       assertThat(sleepers(seconds)).isEmpty();
       bare.runner.renewLease(LONG_MICROS);
       assertThat(bare.said("echo again")).isEqualTo("again\n");
