@@ -24,6 +24,8 @@ _HELD_PROBE_PERIOD_S = 1.0
 # A peer closes a connection after two idle minutes, and a firewall may forget it sooner.
 _IDLE_LIFE_S = 30.0
 _DIAL_EVERY_S = 4.0
+# A proxy gives these while it has no peer to ask, or is slow or busy itself.
+_MAY_PASS = 404, 408, 421, 425, 429
 
 
 @dataclass(frozen=True)
@@ -140,7 +142,9 @@ class Peer:
             if watched:
                 watch.add(waiter)
             connection.sock.settimeout(reply_limit_s + request.hold_s)
-            connection.request(request.method, request.target, request.body, self._headers)
+            # A proxy may refuse a large body, and hang up, before all of it is sent.
+            with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request(request.method, request.target, request.body, self._headers)
             response = connection.getresponse()
             reply = _read(response, self._url)
             self.said_slow = reply.slow
@@ -226,6 +230,8 @@ def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
         body = {"bytes": data} if is_raw and data else json.loads(data)
     except ValueError:
         body = None
+    if refusal := _refusal_by_a_proxy(response.status, body, peer):
+        return Reply(response.status, {}, refusal)
     if not isinstance(body, dict):
         message = f"{peer.geturl()} answered HTTP {response.status} with no JSON object"
         return Reply(None, {}, AllotError("unavailable", message))
@@ -241,6 +247,17 @@ def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
     slow = response.getheader("Allot-Slow") is not None
     owner = response.getheader("Allot-Owner")
     return Reply(response.status, body, error, retry_after_s=retry_after_s, slow=slow, owner=owner)
+
+
+def _refusal_by_a_proxy(status: int, body: object, peer: SplitResult) -> AllotError | None:
+    cause = body.get("error") if isinstance(body, dict) else None
+    is_peers = isinstance(cause, dict) and isinstance(cause.get("code"), str)
+    if is_peers or status // 100 != 4 or status in _MAY_PASS:
+        return None
+    message = f"{peer.geturl()} answered HTTP {status} {http.client.responses.get(status, '')}"
+    advice = "; it must allow requests of 16 MiB" if status == 413 else ""
+    code = {401: "unauthorized", 403: "forbidden", 413: "too_large"}.get(status, "invalid")
+    return AllotError(code, f"a proxy at {message.rstrip()}{advice}")
 
 
 def _is_from_a_peer(status: int, cause: object) -> bool:

@@ -44,6 +44,7 @@ record PeerReply(
   /** Whether another peer, or the same one later, may do better. */
   boolean isTransient() {
     return status >= HttpURLConnection.HTTP_INTERNAL_ERROR
+        || status == HttpURLConnection.HTTP_CLIENT_TIMEOUT
         || status == ApiError.Code.LANE_FULL.httpStatus();
   }
 
@@ -71,9 +72,12 @@ record PeerReply(
         ApiError.Code.ofHttpStatus(status)
             .orElse(isTransient() ? ApiError.Code.UNAVAILABLE : ApiError.Code.INVALID);
     String unexplained =
-        code == ApiError.Code.UNAUTHORIZED
-            ? "the token is missing or wrong"
-            : peer + " answered HTTP " + status;
+        switch (code) {
+          case UNAUTHORIZED -> "the token is missing or wrong";
+          case TOO_LARGE ->
+              "a proxy at " + peer + " answered HTTP 413; it must allow requests of 16 MiB";
+          default -> peer + " answered HTTP " + status;
+        };
     return new ApiException(code, body.path("error").path("message").asText(unexplained));
   }
 }

@@ -219,6 +219,16 @@ class AllotClientTest {
     }
   }
 
+  @Test
+  void aProxysLimitOnSizeFailsAtOnceAndIsNamed() throws IOException {
+    try (var peer = new ScriptedPeer(_ -> new ScriptedPeer.Answer(413, "<html>"))) {
+      assertThatThrownBy(() -> patient(peer).submit(UNKEYED))
+          .isInstanceOf(ApiException.class)
+          .hasMessageContainingAll("a proxy", "413", "16 MiB");
+      assertThat(peer.requests).hasSize(1);
+    }
+  }
+
   private static List<TaskRequest> numbered(int count) {
     return IntStream.range(0, count).mapToObj(i -> UNKEYED.withKey(Integer.toString(i))).toList();
   }
