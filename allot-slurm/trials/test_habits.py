@@ -1,6 +1,5 @@
 """What Slurm's users count on without asking for it."""
 
-import unittest
 
 from slurm_pool import SlurmTestCase
 
@@ -143,7 +142,14 @@ class Habits(SlurmTestCase):
         said = self.fails("sbatch --test-only -a 0-999999 --wrap true")
         self.assertIn("send it as several", said)
 
-    @unittest.expectedFailure
+    def test_a_job_has_the_limit_on_files_that_java_raises_for_itself(self) -> None:
+        self.ok("ulimit -Sn 500; sbatch -QW -o out --wrap 'ulimit -Sn'")
+        self.assertEqual(self.ok("cat out"), "500\n")
+
+    def test_propagate_chooses_among_the_limits(self) -> None:
+        self.ok("ulimit -Sn 500 -s 5000; sbatch -QW --propagate=stack -o out --wrap 'ulimit -Sns'")
+        self.assertRegex(self.ok("cat out"), r"-n\) (?!500\n).*\n.*-s\) 5000\n")
+
     def test_a_job_has_its_callers_limit_on_the_stack(self) -> None:
         self.ok("ulimit -Ss 5000; sbatch -QW -o out --wrap 'ulimit -Ss'")
         self.assertEqual(self.ok("cat out"), "5000\n")

@@ -42,3 +42,5 @@ The testers of calls, Slurm and tools left these. Each was run once on real peer
 | `aftercorr` with no counterpart, and `afterok:A_9` with no such element | Those jobs are cancelled, and `sbatch -W` exits with 1. |
 | submitit may get an error from a job that then runs again. | True. After `allot requeue`, the call's child died of SIGTERM, `result()` raised, and the job then completed. submitit ignores that signal and stores the error. It raises, and gives no wrong value. No real Slurm was run to compare. |
 | The caller's `ulimit -s` does not reach the job. | **Open.** The job has its peer's limit. The manual now says so, and `test_a_job_has_its_callers_limit_on_the_stack` is expected to fail. No fix was built, as it would change the limits of jobs that run today. |
+
+**Limits, mended.** The launcher reads `ulimit -Sa` before Java starts, as Java raises its own limit on open files. The job's shell sets those soft limits, up to its hard ones. `test_habits.py` has the tests.

@@ -99,7 +99,7 @@ final class SlurmSubmission {
     setTags(folder, nodes);
     TaskRequest.Builder task =
         TaskRequest.builder(lane)
-            .script(prologue + code)
+            .script(prologue + CallersLimits.inShell(options, caller) + code)
             .command(arguments)
             .stdinBase64(Base64.getEncoder().encodeToString(input))
             .cwd(folder)

@@ -11,7 +11,7 @@ final class SubmitSyntax {
       dependency,d= error,e= exclude,x= exclusive? export= gpus,G= gpus-per-node= gpus-per-task= gres=
       hold,H input,i= job-name,J= mem= mem-per-cpu= mem-per-gpu= mincpus= nice? nodelist,w= nodes,N=
       ntasks,n= ntasks-per-gpu= ntasks-per-node,tasks-per-node= open-mode= output,o= overcommit,O
-      partition,p= quiet,Q signal= time,t=
+      partition,p= propagate? quiet,Q signal= time,t=
       """;
 
   private static final String HARMLESS =
@@ -119,7 +119,7 @@ final class SubmitSyntax {
             """,
             "allot binds nothing to cores")
         .ignoring(
-            "cpu-freq= gpu-freq= network= power= profile= acctg-freq= propagate?",
+            "cpu-freq= gpu-freq= network= power= profile= acctg-freq=",
             "peers keep their own settings")
         .ignoring("tmp=", "scratch space is not reserved")
         .ignoring("get-user-env?", "the job gets the variables that --export names")
