@@ -29,3 +29,9 @@ The list of owners is a guess from text, as no fact could be recorded here. But 
 **Limits.** A bare `{}` that a program takes for its own, as in `jq {}`, looks just like an item. Files that a command opens itself are not compared, and links are not followed.
 
 **Tests.** `PlaceholderTest`.
+
+## Braces stay the item, and an array sets Slurm's index
+
+A review proposed `{item}`, with a refusal of every bare `{}`. That would have ended the guessing, and broken every command that follows the manual, where `xargs` and GNU parallel have the same rule as we do. So the rule stands, and the list of guards is closed. The expected failure for `jq --indent 2` became a test of the rule.
+
+No search of a script's text can tell whether it needs `SLURM_ARRAY_TASK_ID`, so `--array` now sets it. The fear was that tools would take the variable for a sign that they run under Slurm. We ran the success trials of submitit 1.5.4, dask-jobqueue 0.9.0, Parsl and Snakemake with `SLURM_ARRAY_TASK_ID=7` and no other variable of Slurm's, and all passed. batchtools was not tried. The value has no leading zeros, as a shell would read `08` as bad octal. The price is that an array which 0.8.0 sent in part cannot be resumed by the new command, as its tasks differ.

@@ -1,6 +1,7 @@
 """Bugs, open or mended, that need real peers. Each test asserts the right behaviour."""
 
 import os
+import re
 import subprocess
 import unittest
 from collections.abc import Callable
@@ -31,23 +32,23 @@ class OpenBugs(PoolTestCase):
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")
 
-    @unittest.expectedFailure
-    def test_nor_are_those_behind_an_option_with_a_value(self) -> None:
-        """last-calls-8: the option's value is taken for the filter."""
-        command = ("jq", "--indent", "2", ". // {}")
-        self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", *command)
+    def test_any_other_braces_are_the_item_unless_another_placeholder_is_named(self) -> None:
+        submit = "submit", "--lane=a", "--array=7", "--wait"
+        self.assertIn("7 @@\n", self.allot(*submit, "--", "echo", "{}", "@@"))
+        self.assertIn("{} 7\n", self.allot(*submit, "--placeholder=@@", "--", "echo", "{}", "@@"))
+
+    def test_an_arrays_script_has_slurms_index(self) -> None:
+        script = 'test -n "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"'
+        printed = self.allot(
+            "submit", "--lane=a", "--array=08-09", "--wait", "--", "sh", "-c", script
+        )
+        self.assertEqual(sorted(re.findall(r"part-\w*", printed)), ["part-8", "part-9"])
 
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
-        self.assert_no_success_of_stored('echo "part-$SLURM_ARRAY_TASK_ID"')
+        self.assert_no_success_of_stored('echo "part-$PBS_ARRAYID"')
 
     def test_nor_does_one_in_a_relative_folder(self) -> None:
-        self.assert_no_success_of_stored('echo "part-$SLURM_ARRAY_TASK_ID"', os.path.relpath)
-
-    @unittest.expectedFailure
-    def test_nor_does_one_that_asks_whether_it_has_an_index(self) -> None:
-        """N25: one that asks may have a default, so it gets only a warning."""
-        text = 'test -z "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"'
-        self.assert_no_success_of_stored(text)
+        self.assert_no_success_of_stored('echo "part-$PBS_ARRAYID"', os.path.relpath)
 
     def assert_no_success_of_stored(self, text: str, spell: Callable[[str], str] = str) -> None:
         shared = TemporaryDirectory()

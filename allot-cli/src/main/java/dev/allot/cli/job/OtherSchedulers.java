@@ -75,6 +75,11 @@ public final class OtherSchedulers {
 
   /** Throws {@link ApiException} if the task would surely do other work than was meant. */
   public static void check(TaskRequest task, Consumer<String> warn) {
+    check(task, Set.of(), warn);
+  }
+
+  /** As the other, for a task that will also get these variables. */
+  public static void check(TaskRequest task, Set<String> added, Consumer<String> warn) {
     String words = String.join("\n", requireNonNullElse(task.command(), List.<String>of()));
     String text =
         requireNonNullElseGet(task.script(), () -> storedScript(task)).replace('\r', '\n')
@@ -88,7 +93,7 @@ public final class OtherSchedulers {
         .results()
         .map(MatchResult::group)
         .distinct()
-        .filter(name -> !given.contains(name) && !isAssigned(name, code))
+        .filter(name -> !given.contains(name) && !added.contains(name) && !isAssigned(name, code))
         .forEach(name -> nameVariable(name, code, warn));
   }
 
@@ -169,7 +174,9 @@ public final class OtherSchedulers {
   }
 
   private static String remedyFor(String name) {
-    if (INDEXES.contains(name)) {
+    if (name.equals(ArraySource.SLURM_INDEX)) {
+      return "give --array, which sets it and ALLOT_ITEM";
+    } else if (INDEXES.contains(name)) {
       return "give --array and --env '" + name + "={}', or read ALLOT_ITEM";
     } else if (FOLDERS.contains(name)) {
       return "give --env " + name + "=\"$PWD\", or give --cwd . and read PWD";

@@ -8,6 +8,7 @@ import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.MakeFlags;
+import dev.allot.cli.job.ArraySource;
 import dev.allot.cli.job.OtherSchedulers;
 import dev.allot.cli.job.Placeholder;
 import dev.allot.cli.job.PlaceholderCheck;
@@ -19,6 +20,7 @@ import dev.allot.cli.output.Warnings;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +53,8 @@ public final class SubmitCommand extends Subcommand {
         && host().stdio().inputIsFed()) {
       err().println("allot: piped input is not sent to the task; `--stdin -` sends it");
     }
-    OtherSchedulers.check(Templates.withFolderLocated(template), warn);
+    Set<String> added = job.array == null ? Set.of() : Set.of(ArraySource.SLURM_INDEX);
+    OtherSchedulers.check(Templates.withFolderLocated(template), added, warn);
     return job.given() == 0 ? submitOne(client, template) : submitJob(client, template);
   }
 
