@@ -21,13 +21,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
-| N25, in part | [A failed leftover passes, as does a script that asks for Slurm's index.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
-| last-calls-8, in part | [`submit` misses two spellings of a `jq` filter.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
-| N17, in part | [A call lacks some changes to libraries](calls-lost-the-context-and-arguments.md), and [a NaN's identity](globals-changed-on-the-way.md). | `test_travelling_globals.py` |
-| N17, fronts-2, fronts-3, recheck-fronts-3, scripts-6 | [A call lacks changes to modules, and is parted from imported objects.](calls-parted-from-their-imports.md) | `test_own_modules.py`, `test_like_a_local_pool.py` |
+| N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
 | N24 | [`--exclusive` differs from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest` |
-| | [A job of `sbatch` lacks its caller's limits.](leads-in-the-clients.md) | `test_habits.py` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |

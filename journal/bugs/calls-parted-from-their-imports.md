@@ -1,6 +1,6 @@
 # A call was parted from its script's imports (fronts-2, fronts-3, recheck-calls-1 to recheck-calls-6, scripts-1 to scripts-8, scripts-10, last-calls-1 to last-calls-4, last-calls-6, last-calls-7)
 
-**Found by.** Model testers of the clients. Most of the mends below are undone. [The last section](#back-to-what-070-sent) has what holds now.
+**Found by.** Model testers of the clients. Most of the mends below are undone. Such calls are [now refused](../changed-modules.md).
 
 **How it showed.** After `from model import SETTINGS, train`, a sweep that set `SETTINGS["rate"]` and called `train()` gave `[0, 0, 0]`. An imported sentinel was not itself. A module that the script imported only for what it registers had no effect on calls.
 

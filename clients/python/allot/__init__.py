@@ -1,6 +1,6 @@
 """A client for allot, the weighted fair-share scheduler. Start at `Client` or `Executor`."""
 
-from allot import _own_code
+from allot import _module_state, _own_code
 from allot.client import Client
 from allot.executor import Executor
 from allot.files import LaneFiles
@@ -37,4 +37,6 @@ __all__ = [
     "TaskRequest",
 ]
 
+_module_state.watch()
+# It goes before the other, which ends the search.
 _own_code.watch()

@@ -16,9 +16,9 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from allot import _environment, _globals, _pickler
+from allot._changed_modules import refuse_changes
 from allot._generators import Generators, leads_to_generator
 from allot._imported import Home, ImportedObjects
-from allot._module_changes import warn_of_changes
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -79,7 +79,7 @@ def dumps(
         pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
     if set_up is None:
-        warn_of_changes(generators)
+        refuse_changes(generators, pickler.modules | generators.imported_inside)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
         raise pickle.PicklingError(
@@ -193,13 +193,20 @@ class _CallPickler(_pickler.Pickler):
         self._travelling: dict[int, bool] = {}
 
     def dump_call(
-        self, call: object, classes: Sequence[type], imported: Sequence[tuple[Any, Home]] = ()
+        self,
+        call: tuple[object, ...],
+        classes: Sequence[type],
+        imported: Sequence[tuple[Any, Home]] = (),
     ) -> None:
         decimal = sys.modules.get("decimal")
         precision = decimal and _pickler.Step(decimal.setcontext, decimal.getcontext())
         whole = _then(_then(call, lambda: classes) if classes else call, self.unnamed_globals)
-        if imported:
-            whole = _after(self._tie(imported), whole)
+        # Sentinels are tied first, as the others may hold them.
+        for is_sentinel in False, True:
+            if part := [each for each in imported if (type(each[0]) is object) == is_sentinel]:
+                whole = _after(
+                    _Late(functools.partial(self._tie, part, call[3] is not None)), whole
+                )
         locks = [_pickler.Step(type(each).setflags, each, False) for each in self._arrays.read_only]
         # The lists are complete by the time that their turn comes.
         rest = self.definitions, self.hooks, precision, self._generators.of_modules
@@ -207,27 +214,41 @@ class _CallPickler(_pickler.Pickler):
 
     def imported_objects(self) -> list[tuple[Any, Home]]:
         """Those of the call that it has dumped, unless they have another way to travel."""
+        reach = self._generators
+        self._imported.note_shared(
+            lambda v: reach.reads_in_module(v) and id(v) not in reach.snapshots
+        )
         if self._imported.found:
             self._imported.note_parts(value for _, value in self.memo.copy().values())
         return [each for each in self._imported.found.values() if not _pickler.home_of(each[0])]
 
-    def _tie(self, imported: Sequence[tuple[Any, Home]]) -> object:
+    def _tie(self, imported: Sequence[tuple[Any, Home]], has_set_up: bool) -> object:
         """From here on each stands for its module's own object."""
-        finders = [
-            _pickler.Step(getattr, sys, home[1])
-            if home[0] == "sys"
-            else _pickler.Step(_globals.find, *home)
-            for _, home in imported
-        ]
+        finders = [self._finder(value, home, has_set_up=has_set_up) for value, home in imported]
+        self._open_definitions += 1
 
         def redirect() -> None:
             # Only the memo can redirect a plain dict or list, for which no hook is called.
             memo = self.memo.copy()
             for (value, _), finder in zip(imported, finders, strict=True):
-                memo[id(value)] = memo.pop(id(finder))[0], value
+                place, copied = memo.pop(id(finder))[0], memo.get(id(value))
+                memo[id(value)] = place, value
+                # Its size gives the next object's place.
+                if copied:
+                    memo[id(finder)] = copied[0], finder
+            self._close_definition()
             self.memo: Any = memo
 
         return _then(finders, redirect)
+
+    @staticmethod
+    def _finder(value: object, home: Home, *, has_set_up: bool) -> object:
+        if home[0] == "sys":
+            return _pickler.Step(getattr, sys, home[1])
+        if type(value) is object:
+            return _pickler.Step(_globals.find, *home)
+        # An initializer must reach the module's own, whatever the script has done to it here.
+        return _pickler.Step(_globals.look_up, *home, *([] if has_set_up else [value]))
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in self._generators.snapshots:

@@ -17,6 +17,7 @@ from allot import _arguments, _call_pickle, _parcel, _preload, _program
 from allot._call_pickle import PickledCall, SetUp
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
+from allot._changed_modules import ChangedModuleError
 from allot._local_modules import own_folders
 from allot._parcel import Pieces
 from allot._pickler import load_value
@@ -60,6 +61,8 @@ class Call:
 
 
 def unpicklable(name: str, cause: Exception) -> AllotError:
+    if isinstance(cause, ChangedModuleError):
+        return AllotError("cannot_travel", f"the call of {name} would lack a change: {cause}")
     error = AllotError("cannot_travel", f"the call of {name} cannot be pickled: {cause!r}")
     error.__cause__ = cause
     return error

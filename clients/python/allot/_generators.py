@@ -18,6 +18,7 @@ from allot._own_code import codes_in, is_own_module
 _locks: dict[int, threading.Lock] = {}
 # A longer one is data, and searching it would slow every call.
 _LONGEST_TABLE = 1000
+_BY_TEXT = {"getattr", "hasattr", "vars", "__dict__", "eval"}
 
 
 class Generators:
@@ -27,7 +28,11 @@ class Generators:
         self.snapshots: dict[int, Any] = {}
         # A peer imports the program's modules anew, which would seed these alike for every task.
         self.of_modules: list[object] = []
-        self._named: set[tuple[str, str]] = set()
+        self.named: set[tuple[str, str]] = set()
+        # The modules of which it may read any global, and those that its functions import.
+        self.read_by_text: set[str] = set()
+        self.imported_inside: set[str] = set()
+        self.has_own_definitions = False
         self._read_in_modules: set[int] = set()
         # The program's own, which the call may run.
         self.functions: list[FunctionType] = []
@@ -57,10 +62,10 @@ class Generators:
             self._homes[id(value)] = home
             self.of_modules.append(value)
 
-    def has_passed(self, home: tuple[str, str], value: object) -> bool:
-        """Whether the code that it has followed may read this global of a module."""
+    def has_passed(self, value: object) -> bool:
+        """Whether the code that it has followed may come by this global under another name."""
         is_class = issubclass(type(value), type) and (id(value), ()) in self._seen
-        return home in self._named or is_class or self.reads_in_module(value)
+        return is_class or self.reads_in_module(value)
 
     def reads_in_module(self, value: object) -> bool:
         """Whether that code comes by it in one of the program's modules, and not as a copy."""
@@ -88,7 +93,7 @@ class Generators:
             self._seen.add((id(value), names))
             if _is_generator(value) and id(value) not in self._homes:
                 self._take_if_global(value)
-            self._named.update((value.__name__, name) for name in names)
+            self.named.update((value.__name__, name) for name in names)
             namespace = vars(value) if names and is_own_module(value.__name__) else {}
             if type(value) is FunctionType:
                 names, namespace = _names_in(value.__code__), value.__globals__
@@ -96,16 +101,21 @@ class Generators:
             if (is_own := is_own_module(module)) or module == "__main__":
                 if type(value) is FunctionType:
                     self.functions.append(value)
+                if "globals" in names or (type(value) is not FunctionType and _BY_TEXT & {*names}):
+                    self.read_by_text.add(module)
                 for name in filter(namespace.__contains__, names):
                     if is_own:
-                        self._named.add((module, name))
+                        self.named.add((module, name))
                         self._read_in_modules.add(id(namespace[name]))
                         self.take(namespace[name], (module, name))
                     left.append((namespace[name], names))
-                left += ((each, names) for each in _imported_inside(names, namespace))
+                inside = _imported_inside(names, namespace)
+                self.imported_inside.update(each.__name__ for each in inside)
+                left += ((each, names) for each in inside)
             parts = _code_behind(value)
             if is_own or issubclass(type(value), type):
                 self._read_in_modules.update(map(id, parts))
+                self.has_own_definitions |= is_own or bool(parts)
             left += ((part, names) for part in parts)
 
 
@@ -119,7 +129,7 @@ def leads_to_generator(definition: object) -> bool:
     return bool(probe.snapshots)
 
 
-def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[object]:
+def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[ModuleType]:
     """The loaded modules that an `import` in code with these names may mean."""
     package = namespace.get("__package__")
     meant = [*names, *(f"{package}.{name}".rstrip(".") for name in names if package)]
@@ -144,6 +154,10 @@ def _code_behind(value: Any) -> list[object]:
         return [value.__func__]
     if kind in (functools.partial, functools.cached_property):
         return [value.func]
+    if kind.__dictoffset__ and is_own_module(str(kind.__module__)):
+        fields = list(object.__getattribute__(value, "__dict__").values())
+        inner = (each for each in fields if is_own_module(str(type(each).__module__)))
+        return [kind, *inner, *filter(callable, fields)]
     return [value.fget if kind is property else kind]
 
 

@@ -118,6 +118,36 @@ def find(module: str, name: str) -> object:
     return own if type(own) is object else object()
 
 
+def look_up(module: str, name: str, *copy: object) -> object:
+    """The module's own object, unless the peer's import made another one than the caller has."""
+    own = getattr(importlib.import_module(module), name, *copy)
+    return copy[0] if copy and not _alike(own, copy[0], set()) else own
+
+
+def _alike(one: Any, other: Any, seen: set[int]) -> bool:
+    """As far as their plain parts can tell."""
+    if type(one) is not type(other):
+        return False
+    if type(one) in (*_IMMUTABLE[1:], bool):
+        return bool(one == other or one != one)
+    if id(one) in seen:
+        return True
+    seen.add(id(one))
+    if isinstance(one, (set, frozenset)):
+        return len(one) == len(other)
+    parts = [_parts(each) for each in (one, other)]
+    return len(parts[0]) == len(parts[1]) and all(map(_alike, *parts, itertools.repeat(seen)))
+
+
+def _parts(value: Any) -> list[object]:
+    if isinstance(value, dict):
+        return [*value, *value.values()]
+    if isinstance(value, (list, tuple, deque)):
+        return list(value)
+    has_fields = type(value).__dictoffset__ and not callable(value)
+    return [vars(value)] if has_fields and not isinstance(value, type(sys)) else []
+
+
 def _base_in_c(kind: type) -> Any:
     return next(each for each in kind.__mro__ if each.__flags__ & _IMMUTABLE_TYPE)
 

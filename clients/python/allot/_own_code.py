@@ -43,6 +43,10 @@ def is_own_module(name: str) -> bool:
     return spec is not None and any(map(is_own, places_of(spec)))
 
 
+def has_source(name: str) -> bool:
+    return name in _sources and name.partition(".")[0] not in NEVER_SENT
+
+
 def places_of(spec: ModuleSpec) -> list[str]:
     return list(spec.submodule_search_locations or [str(spec.origin)] * spec.has_location)
 

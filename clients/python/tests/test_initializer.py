@@ -37,3 +37,13 @@ class InitializerTest(alike.ScriptTestCase):
             print(max(sum(a <= start < b for a, b in spans) for start, _ in spans) <= 2)
         """
         self.assert_prints("True", script, "allot")
+
+    def test_a_call_has_a_librarys_state_only_if_an_initializer_sets_it(self) -> None:
+        script = """
+            import csv
+            usual = csv.field_size_limit(5)
+            with new_pool(initializer=csv.field_size_limit, initargs=[5]) as pool:
+                set_up = pool.submit(csv.field_size_limit).result()
+            print(call(csv.field_size_limit) == usual, set_up)
+        """
+        self.assert_prints("True 5", script, "allot")

@@ -39,6 +39,13 @@ class ScriptTestCase(PoolTestCase):
     def assert_both_print(self, expected: str, script: str) -> None:
         self.assert_prints(expected, script, "local", "allot")
 
+    def assert_refused(self, change: str, script: str) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            program = self.python(HEAD + textwrap.dedent(script), Path(folder), "allot")
+            self.addCleanup(program.kill)
+            last = program.communicate(timeout=120)[0].splitlines()[-1]
+        self.assertRegex(last, rf"AllotError: .* would lack a change: {change} .*initializer=")
+
     def assert_prints(self, expected: str, script: str, *kinds: str) -> None:
         for kind in kinds:
             with tempfile.TemporaryDirectory() as folder:
@@ -120,8 +127,7 @@ class LikeALocalPoolTest(ScriptTestCase):
         """
         self.assert_both_print("3 3 3 3 3 3 3", script)
 
-    @unittest.expectedFailure
-    def test_an_imported_object_is_still_its_modules_own(self) -> None:
+    def test_a_change_by_the_scripts_name_for_an_object_is_refused(self) -> None:
         script = """
             own_module("model", '''
                 class Options: size = 0
@@ -136,6 +142,25 @@ class LikeALocalPoolTest(ScriptTestCase):
             del GIVEN["old"]
             def sweep(rate):
                 ALL[0]["rate"], OPTIONS.size = rate, 100
+                return train(), look_up() is GIVEN["gap"] and path is sys.path, len(GIVEN)
+            with new_pool() as pool:
+                print(*pool.map(sweep, [1, 2]))
+        """
+        self.assert_refused("model.SETTINGS", script)
+
+    def test_an_imported_object_is_still_its_modules_own(self) -> None:
+        script = """
+            own_module("model", '''
+                class Options: size = 0
+                MISSING, OPTIONS = object(), Options()
+                SETTINGS = {"rate": 0, "gap": MISSING, "base": 10}
+                def train(): return SETTINGS["rate"] + SETTINGS["base"] + OPTIONS.size
+                def look_up(default=MISSING): return default
+            ''')
+            from model import OPTIONS, SETTINGS as GIVEN, look_up, train
+            from sys import path
+            def sweep(rate):
+                GIVEN["rate"], OPTIONS.size = rate, 100
                 return train(), look_up() is GIVEN["gap"] and path is sys.path, len(GIVEN)
             with new_pool() as pool:
                 print(*pool.map(sweep, [1, 2]))
@@ -170,10 +195,8 @@ class LikeALocalPoolTest(ScriptTestCase):
                     return HOME in CITIES, SMALL + TABLE, bool(ENV)
                 def draw(): return HOME.dice.random()
             ''')
-            import logging
-            logging.disable()
             from model import CITIES, HOME
-            model.ACTIVE, model.ENV["LC_ALL"] = model.LARGE, "C"
+            model.ACTIVE = model.LARGE
             model.HOME.check()
             model.TABLE.clear()
             def work(_): return str((len(CITIES), *model.work()))
@@ -183,17 +206,14 @@ class LikeALocalPoolTest(ScriptTestCase):
         """
         self.assert_both_print("(2, True, [1, 1], True) 4", script)
 
-    def test_an_object_that_the_script_changes_keeps_its_other_members(self) -> None:
+    def test_a_member_that_the_script_added_is_refused(self) -> None:
         script = """
             model = own_module("model", "ALL = [{}]; FIRST = ALL[0]")
-            import logging
-            logging.disable()
             model.ALL.append(1)
             print(call(lambda: model.ALL[0] is model.FIRST))
         """
-        self.assert_prints("True", script, "allot")
+        self.assert_refused("model.ALL", script)
 
-    @unittest.expectedFailure
     def test_a_call_sees_what_a_module_puts_into_an_imported_object(self) -> None:
         script = """
             own_module("data", "TABLE = []; load = lambda: TABLE.append(1)")
@@ -203,18 +223,16 @@ class LikeALocalPoolTest(ScriptTestCase):
         """
         self.assert_prints("[1]", script, "allot")
 
-    @unittest.expectedFailure
-    def test_a_setting_reaches_a_module_that_imports_it_later(self) -> None:
+    def test_a_setting_that_a_later_import_took_is_refused(self) -> None:
         script = """
             model = own_module("model", "RATE = 1")
             model.RATE = 5
             user = own_module("user", "from model import RATE")
             print(call(lambda: user.RATE))
         """
-        self.assert_prints("5", script, "allot")
+        self.assert_refused("model.RATE", script)
 
-    @unittest.expectedFailure
-    def test_a_setting_arrives_however_it_was_made_and_is_reached(self) -> None:
+    def test_a_setting_made_in_a_function_is_refused_in_a_map(self) -> None:
         script = """
             model = own_module("model", '''
                 A, B, C, UNITS = 1, 1, 1, {"size": 1}
@@ -245,7 +263,7 @@ class LikeALocalPoolTest(ScriptTestCase):
             with new_pool() as pool:
                 print(*set(pool.map(read, [model.Item()] * 3)), call(model.nested), call(others))
         """
-        self.assert_both_print("(2, 3, 4, 5) (2, 3, 4, 5) (1, 6, 7, 1)", script)
+        self.assert_refused("model.A", script)
 
     def test_a_module_sets_itself_up_again_and_keeps_what_it_finds_on_its_peer(self) -> None:
         script = """
@@ -268,18 +286,15 @@ class LikeALocalPoolTest(ScriptTestCase):
         """
         self.assert_both_print("5 a b", script)
 
-    @unittest.expectedFailure
-    def test_a_call_goes_on_from_a_count_that_the_script_began(self) -> None:
+    def test_a_count_that_the_script_began_is_refused(self) -> None:
         script = """
             ids = own_module("ids", "LAST = 0\\ndef take(): global LAST; LAST += 1; return LAST")
             ids.take()
             print(call(ids.take))
         """
-        self.assert_prints("2", script, "allot")
+        self.assert_refused("ids.LAST", script)
 
-    @unittest.expectedFailure
-    def test_a_call_has_what_a_method_put_into_a_modules_array(self) -> None:
-        """recheck-fronts-3: an array is not looked into, and only some methods count as changes."""
+    def test_what_a_method_put_into_a_modules_array_is_refused(self) -> None:
         script = """
             own_module("config", "import array; W = array.array('b')")
             import config
@@ -287,9 +302,8 @@ class LikeALocalPoolTest(ScriptTestCase):
             def read(): return list(config.W)
             print(call(read))
         """
-        self.assert_both_print("[2]", script)
+        self.assert_refused("config.W", script)
 
-    @unittest.expectedFailure
     def test_a_secret_that_a_module_has_read_fails_the_call_that_uses_it(self) -> None:
         script = """
             import os
@@ -303,12 +317,12 @@ class LikeALocalPoolTest(ScriptTestCase):
             ''')
             db.load()
             with new_pool() as pool:
-                print(str(pool.submit(lambda: str(db.LOGIN)).exception()).split(";")[0])
+                print(str(pool.submit(lambda: str(db.LOGIN)).exception()).split(",")[0])
         """
-        self.assert_prints("db.LOGIN holds an environment variable's value", script, "allot")
+        cause = "would lack a change: db.LOGIN has changed since its import"
+        self.assert_prints(f"the call of <lambda> {cause}", script, "allot")
 
-    @unittest.expectedFailure
-    def test_the_scripts_own_modules_are_imported_for_what_they_register(self) -> None:
+    def test_what_an_unused_module_registered_is_refused(self) -> None:
         script = """
             import os
             os.environ["ONLY_HERE"] = "1"
@@ -320,7 +334,7 @@ class LikeALocalPoolTest(ScriptTestCase):
             def read(): return prices.UNITS, LIMITS
             print(*call(read))
         """
-        self.assert_both_print("{'cent': 100} [1]", script)
+        self.assert_refused("importing cents has changed prices.UNITS,", script)
 
     def test_a_generator_in_an_argument_repeats_its_numbers(self) -> None:
         script = """
@@ -342,8 +356,7 @@ class LikeALocalPoolTest(ScriptTestCase):
         """
         self.assert_both_print("1 1 1", script)
 
-    @unittest.expectedFailure
-    def test_a_call_has_what_the_script_set_in_the_modules_that_it_reads(self) -> None:
+    def test_settings_beside_a_lock_and_a_proxy_are_refused(self) -> None:
         script = """
             import string
             config = own_module("config", '''
@@ -357,8 +370,6 @@ class LikeALocalPoolTest(ScriptTestCase):
             def read():
                 modules = [string]
                 return modules[0].__name__, string.digits, *config.read()
-            import logging
-            logging.disable()
             string.digits = "01"
             if __name__ == "__main__":
                 config.RATE += 1
@@ -369,7 +380,7 @@ class LikeALocalPoolTest(ScriptTestCase):
                 config.LOCK.release()
                 print(*call(read))
         """
-        self.assert_both_print("string 01 2 {'a': 3} ['b']", script)
+        self.assert_refused("config.NAMES", script)
 
     def test_what_the_script_set_in_a_module_stays_behind_if_the_call_never_reads_it(self) -> None:
         script = """

@@ -1,7 +1,5 @@
 """Programs that get a wrong value if a call brings too much of its script's modules along."""
 
-import unittest
-
 from tests import test_like_a_local_pool as alike
 
 
@@ -72,7 +70,7 @@ class OwnModulesTest(alike.ScriptTestCase):
         """
         self.assert_prints("100", script, "allot")
 
-    def test_an_argument_is_a_copy_though_the_script_changed_it_in_its_module(self) -> None:
+    def test_an_argument_is_a_copy_though_it_is_a_modules_global(self) -> None:
         script = """
             own_module("model", '''
                 DEFAULTS = {"rate": 1, "epochs": 1}
@@ -80,10 +78,7 @@ class OwnModulesTest(alike.ScriptTestCase):
                     given["rate"] *= 2
                     return given["rate"] / DEFAULTS["rate"]
             ''')
-            import logging
-            logging.disable()
             from model import DEFAULTS, tune
-            DEFAULTS["epochs"] = 3
             print(call(tune, DEFAULTS))
         """
         self.assert_both_print("2.0", script)
@@ -114,8 +109,7 @@ class OwnModulesTest(alike.ScriptTestCase):
         """
         self.assert_both_print("5 True", script)
 
-    @unittest.expectedFailure
-    def test_an_assignment_reaches_classes_and_inner_objects_and_nothing_else_moves(self) -> None:
+    def test_an_assignment_to_a_class_is_refused(self) -> None:
         script = """
             model = own_module("model", '''
                 class Base: rate = 1
@@ -128,15 +122,13 @@ class OwnModulesTest(alike.ScriptTestCase):
                     first, last = NET.layers
                     return Net().rate, Net.Train.size, first["width"], last is LAST
             ''')
-            import logging
-            logging.disable()
             from model import Base
             Base.rate, model.Net.Train.size, model.NET.layers[0]["width"] = 2, 3, 4
             print(*call(model.read))
         """
-        self.assert_both_print("2 3 4 True", script)
+        self.assert_refused("model.Base.rate", script)
 
-    def test_a_module_keeps_what_its_peer_gives_it(self) -> None:
+    def test_a_login_that_the_script_set_is_refused(self) -> None:
         script = """
             import logging, multiprocessing, os
             logging.disable()
@@ -161,9 +153,9 @@ class OwnModulesTest(alike.ScriptTestCase):
             config.read()
             print(*call(config.read))
         """
-        self.assert_prints("peer None True 6 1", script, "allot")
+        self.assert_refused("config.LOGIN", script)
 
-    def test_a_module_that_the_script_imports_first_overrides_no_later_one(self) -> None:
+    def test_an_entry_by_a_module_that_stays_behind_is_refused(self) -> None:
         script = """
             registry = own_module("registry", "TABLE = {}")
             for name in "defaults", "plugin":
@@ -172,62 +164,45 @@ class OwnModulesTest(alike.ScriptTestCase):
             import defaults, plugin
             print(call(plugin.read))
         """
-        self.assert_both_print("plugin", script)
+        self.assert_refused("importing defaults has changed registry.TABLE,", script)
 
-    def test_a_change_that_stays_behind_is_named(self) -> None:
+    def test_an_initializer_makes_the_change_by_either_name(self) -> None:
         script = """
-            import logging
-            logging.basicConfig(format="%(message)s")
-            logging.root.handlers[0].emit = lambda record: print(*record.args[2:])
-            config = own_module("config", '''
-                NAMES, SIZES, OWN, UNREAD, RATE = [], {}, [], [], 1
-                def read(): return RATE, NAMES, SIZES, OWN
-            ''')
+            config = own_module("config", "SIZES, RATE = {}, 1\\ndef read(): return RATE, SIZES")
             from config import SIZES
-            config.NAMES.append(1)
-            config.UNREAD.append(1)
-            config.RATE = 5
-            def sweep():
-                SIZES["a"] = 1
-                config.OWN.append(1)
-                return config.read()
-            call(sweep), call(sweep)
+            def set_up(): config.RATE, SIZES["a"] = 5, 1
+            set_up()
+            with new_pool(initializer=set_up) as pool:
+                print(*pool.submit(config.read).result())
         """
-        self.assert_prints("config NAMES\nconfig RATE\nconfig SIZES", script, "allot")
+        self.assert_both_print("5 {'a': 1}", script)
 
-    @unittest.expectedFailure
-    def test_a_call_has_what_a_method_put_into_a_modules_list(self) -> None:
+    def test_what_a_method_put_into_a_modules_list_is_refused(self) -> None:
         script = """
-            import logging
-            logging.disable()
             config = own_module("config", "NAMES = []")
             config.NAMES.append("b")
             def read(): return config.NAMES
             print(call(read))
         """
-        self.assert_both_print("['b']", script)
+        self.assert_refused("config.NAMES", script)
 
-    @unittest.expectedFailure
-    def test_a_call_has_a_setting_that_it_reads_by_text(self) -> None:
+    def test_a_setting_that_it_reads_by_text_is_refused(self) -> None:
         script = """
             config = own_module("config", "SIZE = 1")
             config.SIZE = 5
             def read(): return getattr(config, "SIZE")
             print(call(read))
         """
-        self.assert_both_print("5", script)
+        self.assert_refused("config.SIZE", script)
 
-    @unittest.expectedFailure
-    def test_a_call_has_an_object_that_the_script_assigned(self) -> None:
+    def test_an_object_that_the_script_assigned_is_refused(self) -> None:
         script = """
-            import logging
-            logging.disable()
             config = own_module("config", "ACTIVE, LARGE = [1], [9]")
             config.ACTIVE = config.LARGE
             def read(): return config.ACTIVE
             print(call(read))
         """
-        self.assert_both_print("[9]", script)
+        self.assert_refused("config.ACTIVE", script)
 
     def test_a_sentinel_brings_no_module_that_seeds_every_call(self) -> None:
         """last-calls-11: a peer imports the sentinel's module to find it."""

@@ -11,7 +11,7 @@ import subprocess, sys
 from allot import _call_pickle, _pickler
 
 def call(fn, *args):
-    peer = "import pickle,sys; (f, a, _), *_ = pickle.load(sys.stdin.buffer); print(f(*a))"
+    peer = "import pickle,sys; (f, a, *_), *_ = pickle.load(sys.stdin.buffer); print(f(*a))"
     data = b"".join(_call_pickle.dumps((fn, args, {})).pieces)
     subprocess.run([sys.executable, "-I", "-c", peer], input=data)
 """

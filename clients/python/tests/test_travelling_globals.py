@@ -194,11 +194,5 @@ class TravellingGlobalsTest(unittest.TestCase):
         """
         self.assert_gives("2", script)
 
-    @unittest.expectedFailure
-    def test_a_nan_is_still_itself(self) -> None:
-        self.assert_gives("True", "NAN = float('nan'); GAPS = [NAN]; use = lambda: NAN in GAPS")
-
-    @unittest.expectedFailure
-    def test_a_module_has_what_its_function_set_for_the_script(self) -> None:
-        script = "import csv; csv.field_size_limit(5); use = lambda: csv.field_size_limit()"
-        self.assert_gives("5", script)
+    def test_a_nan_is_still_a_nan(self) -> None:
+        self.assert_gives("True", "import math; GAPS = [math.nan]; use = lambda: math.isnan(*GAPS)")

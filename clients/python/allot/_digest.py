@@ -1,0 +1,119 @@
+"""A value's content in a form that can be compared later, and that runs none of its code."""
+
+import functools
+import marshal
+import sys
+import types
+import weakref
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any
+
+_PLAIN = frozenset((dict, list, tuple, set, frozenset, str, bytes, int, float, complex, bool))
+_COLLECTIONS = list, tuple, set, frozenset, deque
+# The libraries' classes that only hold what the program puts into them.
+_RECORDS = frozenset(("SimpleNamespace", "Namespace", "UserDict", "UserList", "RawConfigParser"))
+# Later versions mark the objects that have other references, which changes with no change.
+_MARSHAL_VERSION = 2
+_DEEPEST = 40
+_CONTENT = "[]"
+
+
+class _Same:
+    """Equal only for one object. It keeps alive only what cannot be referred to weakly."""
+
+    def __init__(self, value: object) -> None:
+        self._get: Callable[[], object]
+        try:
+            self._get = weakref.ref(value)
+        except TypeError:
+            self._get = lambda: value
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _Same) and self._get() is other._get() is not None
+
+
+class Digester:
+    """An object or class of the program gives a dict by field, so that a change can be named.
+
+    A library's object, such as a logger, a lock or a connection, counts only as itself.
+    """
+
+    def __init__(self, is_own_module: Callable[[str], bool]) -> None:
+        self._is_own = is_own_module
+        self._seen: dict[int, object] = {}
+
+    def of(self, value: Any, depth: int = 0) -> object:
+        kind = type(value)
+        if value is None or kind is bool:
+            return value
+        if kind in _PLAIN:
+            with suppress(ValueError):
+                return hash(marshal.dumps(value, _MARSHAL_VERSION))
+        if id(value) in self._seen or depth > _DEEPEST:
+            return kind
+        self._seen[id(value)] = value
+        content = self._content(value, depth + 1)
+        fields = self._fields(value)
+        if fields is None:
+            return _Same(value) if content is None else content
+        identity = _Same(value if issubclass(kind, (type, types.FunctionType)) else kind)
+        named = {name: self.of(each, depth + 1) for name, each in fields.items()}
+        return {**named, _CONTENT: (identity, content)}
+
+    def _content(self, value: Any, depth: int) -> object:
+        kind = type(value)
+        if issubclass(kind, dict):
+            return [(self.of(k, depth), self.of(v, depth)) for k, v in list(dict.items(value))]
+        if base := next((each for each in _COLLECTIONS if issubclass(kind, each)), None):
+            return [self.of(each, depth) for each in list(base.__iter__(value))]
+        if atom := next((each for each in (str, int, float) if issubclass(kind, each)), None):
+            return atom.__repr__(value)
+        if kind.__module__ == "random" or str(kind.__module__).startswith("numpy.random"):
+            # A generator's state travels with each call that uses it.
+            return kind
+        numpy = sys.modules.get("numpy")
+        if hasattr(numpy, "ndarray") and kind is numpy.ndarray:  # type: ignore[union-attr]
+            data = value if value.flags.c_contiguous and value.dtype.kind in "biufc" else None
+            return value.shape, zlib.crc32(value.tobytes() if data is None else data)
+        if kind is bytearray or kind.__module__ == "array":
+            return zlib.crc32(value)
+        return None
+
+    def _fields(self, value: Any) -> dict[str, Any] | None:
+        kind = type(value)
+        if issubclass(kind, type):
+            if not self._is_own(str(value.__module__)):
+                return None
+            # Python and its libraries keep their own notes under such names.
+            items = list(vars(value).items())
+            return {n: v for n, v in items if not (n[0] == n[-1] == "_" or n.startswith("_abc_"))}
+        if kind is types.FunctionType:
+            is_own = self._is_own(str(value.__module__))
+            return {n: v for n, v in vars(value).items() if n[0] != "_"} if is_own else None
+        bases = kind.__mro__
+        if not self._is_own(str(kind.__module__)) and not any(
+            b.__name__ in _RECORDS for b in bases
+        ):
+            return None
+        fields: dict[str, Any] = {}
+        with suppress(AttributeError):
+            fields.update(object.__getattribute__(value, "__dict__"))
+        for name, member in (item for base in bases[:-1] for item in vars(base).items()):
+            if type(member) is functools.cached_property:
+                fields.pop(name, None)
+            elif type(member) is types.MemberDescriptorType:
+                with suppress(AttributeError):
+                    fields[name] = member.__get__(value)
+        return fields
+
+
+def differences(old: object, new: object, path: tuple[str, ...]) -> Iterator[tuple[str, ...]]:
+    """The names that lead to each part that differs."""
+    if isinstance(old, dict) and isinstance(new, dict) and old[_CONTENT] == new[_CONTENT]:
+        for name in old | new:
+            yield from differences(old.get(name, ...), new.get(name, ...), (*path, name))
+    elif old != new:
+        yield path

@@ -1,0 +1,181 @@
+"""What the globals of the program's own modules held once they were imported.
+
+That is what a peer gets by importing them. See journal/changed-modules.md.
+"""
+
+import sys
+import threading
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from importlib.machinery import ModuleSpec, SourceFileLoader
+from types import FunctionType, ModuleType
+from typing import Any
+
+from allot._digest import Digester, differences
+from allot._imported import Home, namespace_of
+from allot._own_code import has_source, is_own, is_own_module, loaded_spec
+
+# A global's name, and then those of the fields that lead to a part of it.
+Path = tuple[str, ...]
+# Imports do not read a global that took longer again, unless it was replaced or resized.
+_COSTLY_S = 0.002
+# Nor do they read one of these again while it is the same object.
+_CONSTANT = frozenset((type(None), bool, int, float, str, bytes, FunctionType, ModuleType))
+
+
+@dataclass
+class Imported:
+    """A module as its import left it, and as the imports of others have changed it since."""
+
+    spec: ModuleSpec | None
+    digests: dict[str, object] = field(default_factory=dict)
+    costly: dict[str, object] = field(default_factory=dict)
+    constants: dict[str, object] = field(default_factory=dict)
+    # For each global, the modules whose import changed it, as by registering in a table.
+    changed_by: dict[str, set[str]] = field(default_factory=dict)
+    # The modules that were loaded for it, and the changes that its import may have read.
+    loaded: set[str] = field(default_factory=set)
+    after: set[Home] = field(default_factory=set)
+
+
+_imported: dict[str, Imported] = {}
+
+
+class _Importing(threading.local):
+    def __init__(self) -> None:
+        self.stack: list[Imported] = []
+        self.changed_before: set[Home] = set()
+
+
+_importing = _Importing()
+
+
+def watch() -> None:
+    sys.meta_path.insert(0, _Watcher())
+    for name in filter(is_own_module, list(sys.modules)):
+        if not getattr(loaded_spec(name), "_initializing", False):
+            imported(name)
+
+
+def imported(module: str) -> Imported:
+    """One whose import was not seen counts as unchanged when it is first asked for."""
+    known = _imported.get(module)
+    if known is None or known.spec is not loaded_spec(module):
+        known = _note(module, Imported(loaded_spec(module)))
+    return known
+
+
+def changes(module: str, name: str) -> list[Path]:
+    """The parts of a global that are not as the imports left them."""
+    before, now = imported(module).digests, globals_of(module)
+    if name not in now:
+        return [(name,)] if name in before and name not in namespace_of(module) else []
+    return list(differences(before.get(name, ...), _digest(now[name]), (name,)))
+
+
+def globals_of(module: str, but: Mapping[str, object] = {}) -> dict[str, Any]:
+    """A package gains its modules as they are imported, which is no change."""
+    return {
+        name: value
+        for name, value in namespace_of(module).copy().items()
+        if but.get(name, but) is not value
+        and not name.startswith("__")
+        and not (issubclass(type(value), ModuleType) and f"{module}.{name}" in sys.modules)
+    }
+
+
+def _digest(value: object) -> object:
+    return Digester(is_own_module).of(value)
+
+
+def _outline(value: Any) -> object:
+    return id(value), len(value) if type(value) in (dict, list, set) else None
+
+
+def _note(module: str, record: Imported) -> Imported:
+    for name, value in globals_of(module).items():
+        if type(value) in _CONSTANT:
+            record.constants[name] = value
+        began = time.thread_time()
+        record.digests[name] = _digest(value)
+        if time.thread_time() - began > _COSTLY_S:
+            record.costly[name] = _outline(value)
+    _imported[module] = record
+    return record
+
+
+def _changed(modules: Iterable[str]) -> dict[Home, object]:
+    found = {}
+    for module in modules:
+        record = _imported[module]
+        for name, value in globals_of(module, but=record.constants).items():
+            if record.costly.get(name) != _outline(value):
+                digest = _digest(value)
+                if digest != record.digests.get(name, ...):
+                    found[module, name] = digest
+    return found
+
+
+def _used_by(module: str) -> set[str]:
+    values = namespace_of(module).copy().values()
+    homes = {namespace.get("__name__") for namespace in map(_namespace_behind, values)}
+    return _imported.keys() & homes - {module}
+
+
+def _namespace_behind(value: Any) -> dict[str, Any]:
+    if issubclass(type(value), ModuleType):
+        return object.__getattribute__(value, "__dict__")  # type: ignore[no-any-return]
+    is_code = issubclass(type(value), type) or type(value) is FunctionType
+    return {"__name__": str((value if is_code else type(value)).__module__)}
+
+
+def _begin(spec: ModuleSpec) -> None:
+    if not _importing.stack:
+        _importing.changed_before = set(_changed(list(_imported)))
+    for outer in _importing.stack:
+        outer.loaded.add(spec.name)
+
+
+def _end(module: str, record: Imported) -> None:
+    """What has changed meanwhile is this import's doing, and a peer's import would do it too."""
+    record.after = {home for home in _importing.changed_before if home[0] != module}
+    _imported.pop(module, None)
+    others = _used_by(module) if _importing.stack else list(_imported)
+    for (other, name), digest in _changed(others).items():
+        if (other, name) not in _importing.changed_before:
+            _imported[other].digests[name] = digest
+            _imported[other].constants.pop(name, None)
+            _imported[other].changed_by.setdefault(name, set()).add(module)
+    _note(module, record)
+
+
+class _Watcher:
+    """It finds what the other finders do, and has Python's loader tell when that has run."""
+
+    def find_spec(
+        self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        if not has_source(name):
+            return None
+        later = sys.meta_path[sys.meta_path.index(self) + 1 :]
+        finders = (each for each in later if hasattr(each, "find_spec"))
+        spec = next(filter(None, (each.find_spec(name, path, target) for each in finders)), None)
+        if spec and is_own(str(spec.origin)) and type(spec.loader) is SourceFileLoader:
+            vars(spec.loader)["exec_module"] = lambda module: _run(spec, module)
+        return spec
+
+
+def _run(spec: ModuleSpec, module: ModuleType) -> None:
+    vars(spec.loader).pop("exec_module", None)
+    # No import may fail for this. A module that has no record is judged from its first call on.
+    with suppress(Exception):
+        _begin(spec)
+    _importing.stack.append(record := Imported(spec))
+    try:
+        spec.loader.exec_module(module)  # type: ignore[union-attr]
+    finally:
+        _importing.stack.pop()
+    with suppress(Exception):
+        _end(spec.name, record)
