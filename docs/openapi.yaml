@@ -1747,7 +1747,7 @@ components:
         held_by:
           enum: [memory, device, slots, cap, starts]
           description: >-
-            What keeps it under its due. With `slots`, they are with tasks that cannot be slowed.
+            What keeps it under its due. With `slots`, they are kept for a larger task, or with tasks that cannot be slowed now.
             With `starts`, the peers have no CPU to start its tasks any faster.
         stalled_for_ms:
           type: integer

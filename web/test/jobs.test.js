@@ -113,6 +113,22 @@ test("a mistyped id is asked for once, and is no trouble of the pool's", async (
   assert.deepEqual([asked, await page.locator("#problems li").count()], [1, 0]);
 });
 
+test("a job is not denied while the jobs cannot be read, and part of its name leads to it", async (t) => {
+  await pool.submit({ ...shell("true"), job: "sought-whole" });
+  const page = await visit(t);
+  await page.route("**/v1/jobs?*", (route) =>
+    route.fulfill({ status: 503, json: { error: { code: "unavailable", message: "away" } } }),
+  );
+  await find(page, "sought-whole");
+  await see(page, "Unknown, as the pool does not answer.");
+  assert.equal(await page.getByText("There is no task").count(), 0);
+
+  await page.unroute("**/v1/jobs?*");
+  await find(page, "sought");
+  await follow(page, "List the jobs that have it in their names");
+  await see(page, "sought-whole");
+});
+
 test("output opens at its end and follows the task, until the reader scrolls away", async (t) => {
   const id = await pool.submit(shell("seq 300000; while sleep 0.2; do date +%N; done"));
   const page = await visit(t);

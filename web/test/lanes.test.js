@@ -183,6 +183,13 @@ test("of 1,000 lanes, the one that is behind comes first, also after a reload", 
   assert.equal(await page.getByLabel("Period").inputValue(), "1d");
 });
 
+test("a lane that is short only for this instant does not rank as furthest behind", async (t) => {
+  const page = await visit(t, { replies: LARGE_POOL });
+  await page.getByLabel("Order").selectOption("Furthest behind");
+  await see(row(page, "team-31/lane-4"), "50%");
+  assert.equal((await laneNames(page))[0], "team-31/lane-4");
+});
+
 test("it names who waits and why, and who gives way to whom", async (t) => {
   const page = await visit(t, { replies: LARGE_POOL });
   await see(page, "Short of their share: team-1/lane-1 by 40 slots (held back by memory).");

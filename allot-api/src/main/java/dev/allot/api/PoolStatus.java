@@ -103,7 +103,7 @@ public record PoolStatus(
    * @param slowedSinceMs when its tasks began to be slowed
    * @param slowedFor a few of the lanes for which they are
    * @param heldBy what keeps it under its due: {@code memory}, {@code device}, {@code cap}, {@code
-   *     slots} with tasks that cannot be slowed, or {@code starts} if the peers are short of CPU
+   *     slots} that no peer can free now, or {@code starts} if the peers are short of CPU
    * @param stalledForMs for how long none of its tasks has ended, if they fill its share, others
    *     wait, and that is at least 30 s
    */

@@ -82,8 +82,7 @@ final class Explainer {
               task,
               withStall(
                   lane,
-                  explainWait(
-                      queue, lane, owned.shard.tasks().tasksAhead(ref) * lane.shards().size())));
+                  explainWait(queue, lane, tasksAhead(ref, lane))));
     }
     String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
     if (queue.lanePart().meter().evictions().underWay(ref)) {
@@ -276,7 +275,7 @@ final class Explainer {
           case MEMORY -> "running tasks hold the memory that it needs";
           case STARTS -> "the peers have no CPU to start its tasks any faster";
           case DEVICE -> "running tasks hold the devices that it needs";
-          default -> "the slots are with tasks that cannot be slowed" + lackOfCgroups();
+          default -> "the slots are kept for a larger task, or with tasks that cannot be slowed now" + lackOfCgroups();
         };
     return say(
         Cause.NO_ROOM,
@@ -286,6 +285,12 @@ final class Explainer {
         what,
         behind(ahead),
         borrowers(lane));
+  }
+
+  /** The other shards are taken to be like this one, as far as the lane has so many tasks. */
+  private long tasksAhead(TaskRef task, Lane lane) {
+    long here = owned.shard.tasks().tasksAhead(task);
+    return Math.max(here, Math.min(here * lane.shards().size(), load.waitingTasks(lane.id()) - 1));
   }
 
   private String lackOfCgroups() {

@@ -160,6 +160,7 @@ public final class Meter {
   /** Call it before the run is closed. */
   public void ended(Outcome outcome) {
     Run run = run(outcome.claim());
+    run.meteredMs = outcome.kind() == Outcome.Kind.GIVEN_BACK ? 0 : outcome.meteredMs();
     Outcome.Slowing slowing = outcome.slowing();
     long atWorkMs =
         outcome.meteredMs()
@@ -196,10 +197,12 @@ public final class Meter {
     return run(claim).speed;
   }
 
-  /** How long a run would have taken so far at full speed. */
+  /** How long a run would have taken so far at full speed. Its worker's last word beats a guess. */
   public long doneMs(long claim) {
     Run run = run(claim);
-    return Math.round(run.usedMs(loop.nowMs()) / run.slots);
+    return run.meteredMs != null
+        ? run.meteredMs / run.slots
+        : Math.round(run.usedMs(loop.nowMs()) / run.slots);
   }
 
   /** What a run's worker was last told; null if that is not known. */

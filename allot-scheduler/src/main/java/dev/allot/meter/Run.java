@@ -40,6 +40,9 @@ public final class Run {
 
   boolean writtenOff;
 
+  /** What its worker said that it had used in all; null until it has ended there. */
+  @Nullable Long meteredMs;
+
   enum State {
     RUNNING,
     SUSPENDED,

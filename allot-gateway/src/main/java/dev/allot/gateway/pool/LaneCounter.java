@@ -104,6 +104,11 @@ final class LaneCounter {
     List<PoolStatus.Lane> lanes = new ArrayList<>();
     for (PoolStatus.Lane lane : heard) {
       LaneCount count = counts.get(lane.lane());
+      // The cause comes by gossip, and may be older than the count beside it.
+      boolean caughtUp =
+          count != null
+              && (count.waitingTasks() == 0
+                  || (lane.due() != null && running[lanes.size()] >= lane.due()));
       lanes.add(
           lane.running() == null
               ? lane
@@ -116,7 +121,7 @@ final class LaneCounter {
                   lane.slowed(),
                   lane.slowedSinceMs(),
                   lane.slowedFor(),
-                  lane.heldBy(),
+                  caughtUp ? null : lane.heldBy(),
                   lane.stalledForMs()));
     }
     return lanes;

@@ -78,8 +78,7 @@ public final class StatusReader {
                                         fileStoreOutage(view))
                                     .toList(),
                                 all.suspended(),
-                                // Dues come by gossip, and so must the use beside them.
-                                PoolStatus.Borrower.among(heard),
+                                borrowers(heard, lanes),
                                 Streams.concat(
                                         loads.troubles().stream(),
                                         slowPeers(view),
@@ -91,6 +90,18 @@ public final class StatusReader {
                                 new UpgradeProgress(view).unfinished()));
                       }));
         });
+  }
+
+  /** Dues come by gossip, and use is counted now. A borrower is over its due by both. */
+  private static List<PoolStatus.Borrower> borrowers(
+      List<PoolStatus.Lane> heard, List<PoolStatus.Lane> counted) {
+    Set<String> over =
+        PoolStatus.Borrower.among(heard).stream()
+            .map(PoolStatus.Borrower::lane)
+            .collect(Collectors.toSet());
+    return PoolStatus.Borrower.among(counted).stream()
+        .filter(borrower -> over.contains(borrower.lane()))
+        .toList();
   }
 
   /** An owner's last report outlasts the loss of its replicas by some seconds. */

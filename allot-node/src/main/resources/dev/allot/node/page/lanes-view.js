@@ -1,10 +1,9 @@
 // The weight tree: what each lane is due and receives, its backlog and its start wait.
 
 import { chosen, setting } from "./address.js";
-import { sum } from "./format.js";
 import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
 import { laneColumns } from "./lane-columns.js";
-import { buildTree, everyLane, received } from "./lane-tree.js";
+import { buildTree, everyLane, receivedOfDue } from "./lane-tree.js";
 import {
   absence,
   asOf,
@@ -38,15 +37,13 @@ const ORDERS = {
 };
 
 /**
- * The slots that it lacks, now or on average over the period, whichever is more.
+ * The part of its due that it lacked over the period, which the column "Of due" shows. Any lane
+ * lacks all of it for an instant, between two tasks.
  *
- * @param {Lane} lane one that has nothing waiting and is not slowed misses nothing now, so it comes later
+ * @param {Lane} lane
  */
 function behind(lane) {
-  const { due } = lane.history;
-  const mean = (sum(due) - received(lane)) / Math.max(1, due.length);
-  const slots = Math.max(0, mean, lane.due - lane.running);
-  return lane.waiting === 0 && !lane.slowed ? -1 / (1 + slots) : slots;
+  return lane.partial ? NaN : 1 - receivedOfDue(lane);
 }
 
 /** @param {Lane} lane if none of its waiting tasks has started lately, its wait is not known */

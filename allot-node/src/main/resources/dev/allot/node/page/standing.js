@@ -12,7 +12,7 @@ const NAMED = 3;
 const SCARCE = {
   memory: "memory",
   device: "a device",
-  slots: "tasks that are never slowed",
+  slots: "busy or reserved slots",
   cap: "a cap",
   starts: "how fast peers start tasks",
 };
@@ -47,7 +47,8 @@ export function standing({ status, lanesBefore }, group) {
     lanesBefore.filter((lane) => shortfall(lane) >= 1).map(({ lane }) => lane),
   );
   const short = lanes.filter(
-    (each) => each.held_by || (shortfall(each) >= 1 && wasShort.has(each.lane)),
+    (each) =>
+      shortfall(each) > 0 && (each.held_by || (shortfall(each) >= 1 && wasShort.has(each.lane))),
   );
   const over = status.borrowers.map(({ lane, slots }) => `${lane} by ${counted(slots, "slot")}`);
   short.sort((one, other) => shortfall(other) - shortfall(one));

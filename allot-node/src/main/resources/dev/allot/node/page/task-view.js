@@ -7,12 +7,12 @@ import { html } from "./dom.js";
 import { counted, duration, few, memory, moment, percent, since, slotTime } from "./format.js";
 import { readJobs } from "./job-list.js";
 import { outputCard } from "./output.js";
-import { absence, asOf, card, facts, jobLink, laneLink } from "./parts.js";
+import { absence, asOf, card, facts, jobLink, laneLink, note } from "./parts.js";
 import { taskBadge } from "./task-list.js";
 
 /** @import {Explanation, Job, Result, Task, View} from "./types.js" */
 /** @import {Child} from "./dom.js" */
-/** @import {Source} from "./sources.js" */
+/** @import {Source, Sources} from "./sources.js" */
 
 const DOTS = "a key of only dots cannot be looked up here, so give the task's id";
 
@@ -29,17 +29,7 @@ export function taskView(sources, _pool, actions) {
   });
   const task = source.value;
   if (source.refusal) {
-    const named = readJobs(sources, { job: name }).value?.jobs;
-    if (named?.length) {
-      location.replace(`#${new URLSearchParams({ job: name })}`);
-    } else if (named && /^\d+$/.test(name)) {
-      /** @type {Source<Job>} */
-      const { value: job } = sources.read(`jobs/${name}`, { everyMs: Infinity });
-      if (job) {
-        location.replace(`#${new URLSearchParams({ job: job.job, lane: job.lane })}`);
-      }
-    }
-    return [card(`Task ${name}`, [], absence(source))];
+    return [card(`Task ${name}`, [], lookAmongJobs(sources, name) ?? noSuchTask(source, name))];
   }
   // The reason is worth asking for even when the task cannot be read: its shard may be down.
   /** @type {Source<Explanation> | undefined} */
@@ -147,4 +137,41 @@ function ending({ exit_code: code, reason }) {
  */
 function event(title, detail) {
   return html("li", {}, html("b", {}, title), html("small", {}, detail));
+}
+
+/**
+ * Goes to the job of that name or id. It gives null only once the pool has said that there is none.
+ *
+ * @param {Sources} sources
+ * @param {string} name
+ */
+function lookAmongJobs(sources, name) {
+  const named = readJobs(sources, { job: name });
+  if (named.value?.jobs.length) {
+    location.replace(`#${new URLSearchParams({ job: name })}`);
+    return note("Loading…");
+  }
+  if (!named.value && !named.refusal) {
+    return absence(named);
+  }
+  if (!/^\d+$/.test(name)) {
+    return null;
+  }
+  /** @type {Source<Job>} */
+  const byId = sources.read(`jobs/${name}`, { everyMs: Infinity });
+  if (byId.value) {
+    location.replace(`#${new URLSearchParams({ job: byId.value.job, lane: byId.value.lane })}`);
+    return note("Loading…");
+  }
+  return byId.refusal ? null : absence(byId);
+}
+
+/**
+ * @param {Source<Task>} source
+ * @param {string} name
+ */
+function noSuchTask(source, name) {
+  const href = `#jobs&${new URLSearchParams({ filter: name })}`;
+  const link = html("a", { href }, "List the jobs that have it in their names");
+  return [absence(source), html("p", {}, "No job has exactly that name. ", link, ".")];
 }

@@ -133,7 +133,9 @@ public final class UsageHistory {
     long usedMs = Math.min(sampledMs, claim.slots() * (changedAtWallMs - claim.grantedAtMs()));
     long trustedMs =
         Math.max(0, state.suspectedAtMs.getOrDefault(claim.worker(), wallMs) - claim.grantedAtMs());
-    long workedMs = claim.slots() * Math.min(trustedMs, lanePart.meter().doneMs(claim.number()));
+    // With no allowance it cannot have started.
+    long doneMs = claim.allowanceMs() == 0 ? 0 : lanePart.meter().doneMs(claim.number());
+    long workedMs = claim.slots() * Math.min(trustedMs, doneMs);
     if (usedMs > 0) {
       lostRuns.add(
           claim.number(),

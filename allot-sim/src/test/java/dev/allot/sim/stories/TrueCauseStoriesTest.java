@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Explanation;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
+import dev.allot.api.Usage;
 import dev.allot.gateway.PoolApi;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,38 @@ class TrueCauseStoriesTest {
 
     assertThat(why(last)).doesNotContain("stalled");
     assertThat(statusOfA().stalledForMs()).isNull();
+  }
+
+  @Test
+  void noTaskIsBehindMoreTasksThanWait() {
+    stage.submit(6, sleep("a", 600_000));
+    stage.world.runForMs(2_000);
+    List<String> waiting = stage.submit(8, sleep("a", 1_000));
+    stage.world.runForMs(5_000);
+
+    assertThat(waiting)
+        .map(this::why)
+        .noneMatch(text -> text.matches(".*behind about ([89]|\\d\\d+) tasks.*"));
+  }
+
+  @Test
+  void aHealthyPoolLosesNoWorkAndItsStatusAgreesWithItself() {
+    stage.submit(600, sleep("a", 2_000));
+    stage.world.runForMs(5_000);
+    stage.submit(600, sleep("b", 700));
+    for (int look = 0; look < 300; look++) {
+      stage.world.runForMs(310);
+      PoolStatus status = stage.call(PoolApi::status);
+      for (PoolStatus.Lane lane : status.lanes()) {
+        assertThat(lane.heldBy() == null || lane.running() < lane.due()).isTrue();
+        assertThat(status.borrowers())
+            .filteredOn(borrower -> borrower.lane().equals(lane.lane()))
+            .allMatch(borrower -> borrower.slots() == lane.running() - lane.due());
+      }
+    }
+
+    Usage usage = stage.call((api, reply) -> api.usage(600_000, 1, reply));
+    assertThat(usage.lanes()).flatMap(Usage.Lane::lostMs).containsOnly(0L);
   }
 
   private PoolStatus.Lane statusOfA() {

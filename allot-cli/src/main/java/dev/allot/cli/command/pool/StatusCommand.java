@@ -80,7 +80,7 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
       return switch (lane.heldBy()) {
         case "memory" -> "waits for its share: running tasks hold the memory";
         case "device" -> "waits for its share: running tasks hold the devices";
-        case "slots" -> "waits for its share: running tasks cannot be slowed";
+        case "slots" -> "waits for its share: no peer can free the slots now";
         case "cap" -> "waits for its share: running tasks fill the cap";
         case "starts" -> "waits for its share: the peers cannot start tasks faster";
         case null, default -> "waits for its share";
