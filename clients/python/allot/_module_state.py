@@ -47,6 +47,7 @@ class _Importing(threading.local):
     def __init__(self) -> None:
         self.stack: list[Imported] = []
         self.changed_before: set[Home] = set()
+        self.is_finding = False
 
 
 _importing = _Importing()
@@ -157,11 +158,17 @@ class _Watcher:
     def find_spec(
         self, name: str, path: Sequence[str] | None = None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        if not has_source(name):
+        # Another finder may ask all the others too.
+        if not has_source(name) or _importing.is_finding:
             return None
         later = sys.meta_path[sys.meta_path.index(self) + 1 :]
         finders = (each for each in later if hasattr(each, "find_spec"))
-        spec = next(filter(None, (each.find_spec(name, path, target) for each in finders)), None)
+        found = (each.find_spec(name, path, target) for each in finders)
+        _importing.is_finding = True
+        try:
+            spec = next(filter(None, found), None)
+        finally:
+            _importing.is_finding = False
         if spec and is_own(str(spec.origin)) and type(spec.loader) is SourceFileLoader:
             vars(spec.loader)["exec_module"] = lambda module: _run(spec, module)
         return spec

@@ -250,8 +250,9 @@ def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
 
 
 def _refusal_by_a_proxy(status: int, body: object, peer: SplitResult) -> AllotError | None:
-    cause = body.get("error") if isinstance(body, dict) else None
-    is_peers = isinstance(cause, dict) and isinstance(cause.get("code"), str)
+    fields = body if isinstance(body, dict) else {}
+    cause = fields.get("error")
+    is_peers = "tasks" in fields or (isinstance(cause, dict) and isinstance(cause.get("code"), str))
     if is_peers or status // 100 != 4 or status in _MAY_PASS:
         return None
     message = f"{peer.geturl()} answered HTTP {status} {http.client.responses.get(status, '')}"

@@ -42,4 +42,7 @@ class _Stripper(ast.NodeTransformer):
 _TEXT = "".join(map(inspect.getsource, (_parcel, _arguments, _pickler, _callee, _fork_server)))
 _STRIPPED = ast.unparse(_Stripper().visit(ast.parse(_TEXT)))
 _NARROW = re.sub(r"\n+( *)", lambda indent: "\n" + indent[1][::4], _STRIPPED)
-SOURCE = zlib.compress(_NARROW.encode(), 9)
+# The first group is a text, or all from a formatted one on, whose spaces matter.
+_SPACED = r"""(\bf['"].*|'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*")| ?([,:]|[-+*/|&=!<>]+) (?=\S)"""
+_TIGHT = re.sub(_SPACED, lambda part: part[1] or part[2], _NARROW)
+SOURCE = zlib.compress(_TIGHT.encode(), 9)
