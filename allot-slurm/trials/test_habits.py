@@ -147,8 +147,9 @@ class Habits(SlurmTestCase):
         self.assertEqual(self.ok("cat out"), "500\n")
 
     def test_propagate_chooses_among_the_limits(self) -> None:
-        self.ok("ulimit -Sn 500 -s 5000; sbatch -QW --propagate=stack -o out --wrap 'ulimit -Sns'")
-        self.assertRegex(self.ok("cat out"), r"-n\) (?!500\n).*\n.*-s\) 5000\n")
+        job = "sbatch -QW --propagate=stack -o out --wrap 'ulimit -Sn; ulimit -Ss'"
+        self.ok(f"ulimit -Sn 500 -s 5000; {job}")
+        self.assertRegex(self.ok("cat out"), r"^(?!500\n)\d+\n5000\n$")
 
     def test_a_job_has_its_callers_limit_on_the_stack(self) -> None:
         self.ok("ulimit -Ss 5000; sbatch -QW -o out --wrap 'ulimit -Ss'")

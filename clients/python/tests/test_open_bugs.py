@@ -1,7 +1,6 @@
 """Bugs, open or mended, that need real peers. Each test asserts the right behaviour."""
 
 import os
-import re
 import subprocess
 import unittest
 from collections.abc import Callable
@@ -32,17 +31,18 @@ class OpenBugs(PoolTestCase):
     def test_the_braces_of_jq_are_not_taken_for_the_item(self) -> None:
         self.assert_no_success("submit", "--lane=a", "--array=1-2", "--hold", "--", "jq", "{}")
 
+    def printed_by_array(self, *arguments: str) -> list[str]:
+        job = self.allot("submit", "--lane=a", "--wait", "--array", *arguments).strip()
+        return sorted(self.client.output(t.id).decode() for t in self.client.tasks("a", job=job))
+
     def test_any_other_braces_are_the_item_unless_another_placeholder_is_named(self) -> None:
-        submit = "submit", "--lane=a", "--array=7", "--wait"
-        self.assertIn("7 @@\n", self.allot(*submit, "--", "echo", "{}", "@@"))
-        self.assertIn("{} 7\n", self.allot(*submit, "--placeholder=@@", "--", "echo", "{}", "@@"))
+        echo = "--", "echo", "{}", "@@"
+        self.assertEqual(self.printed_by_array("7", *echo), ["7 @@\n"])
+        self.assertEqual(self.printed_by_array("7", "--placeholder=@@", *echo), ["{} 7\n"])
 
     def test_an_arrays_script_has_slurms_index(self) -> None:
-        script = 'test -n "$SLURM_ARRAY_TASK_ID" && echo "part-$SLURM_ARRAY_TASK_ID"'
-        printed = self.allot(
-            "submit", "--lane=a", "--array=08-09", "--wait", "--", "sh", "-c", script
-        )
-        self.assertEqual(sorted(re.findall(r"part-\w*", printed)), ["part-8", "part-9"])
+        printed = self.printed_by_array("08-09", "--", "sh", "-c", 'echo "$SLURM_ARRAY_TASK_ID"')
+        self.assertEqual(printed, ["8\n", "9\n"])
 
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
         self.assert_no_success_of_stored('echo "part-$PBS_ARRAYID"')

@@ -78,11 +78,7 @@ final class Explainer {
               Cause.RETRY_PAUSE,
               "Attempt %d failed, and it pauses before its retry.",
               task.attempts())
-          : withEviction(
-              task,
-              withStall(
-                  lane,
-                  explainWait(queue, lane, tasksAhead(ref, lane))));
+          : withEviction(task, withStall(lane, explainWait(queue, lane, tasksAhead(ref, lane))));
     }
     String peer = requireNonNullElse(task.host(), requireNonNull(task.peers()).getLast());
     if (queue.lanePart().meter().evictions().underWay(ref)) {
@@ -275,7 +271,9 @@ final class Explainer {
           case MEMORY -> "running tasks hold the memory that it needs";
           case STARTS -> "the peers have no CPU to start its tasks any faster";
           case DEVICE -> "running tasks hold the devices that it needs";
-          default -> "the slots are kept for a larger task, or with tasks that cannot be slowed now" + lackOfCgroups();
+          default ->
+              "the slots are kept for a larger task, or with tasks that cannot be slowed now"
+                  + lackOfCgroups();
         };
     return say(
         Cause.NO_ROOM,
