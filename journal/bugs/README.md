@@ -10,19 +10,16 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| N2 | [Old folders that are put back are overruled, or make a second pool.](waits-of-membership-that-stay.md) | `ReplacedDiskStoriesTest` |
 | N5 in part, K2, recheck-keep-7 | [Long output is on one disk until the store has it.](output-is-on-one-disk.md) | `test_stored_output.py` |
 | N13, in part | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
 | scripts-12, in part | [JSON lines that extend an array are taken for its tasks.](json-lines-position-was-not-its-key.md) | `PipelinesTest` |
 | N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
-| N8, N40 | [A restore forgets](record-kept-what-shards-forgot.md) cancels, revocations and requests. | `ForgottenChangesStoriesTest`, for a revocation |
 | callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
 | callers-16, in part | [A follower does not wait for what its generator gives later.](follower-ahead-of-its-calls-tasks.md) | `test_parts.py` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
-| field-4, in part | [After a restore, a job's id is no use as a seed.](element-ids-are-too-large.md) | `JobStoriesTest` |
 | N24 | [`--exclusive` differs from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |

@@ -25,3 +25,5 @@ The cause of the first was that a task did not keep `spare_ids`, and `TaskSpecTe
 **Still open.** Ids jump by up to 2^24 counts when all of a shard's replicas restart, and by over 2^30 after a restore, so that no id is given twice. Once they pass 2^31, no job's id is a seed, in an array or not. A smaller jump would let `scancel` or a follower hit a stranger's job after a restore, which is worse. `JobStoriesTest.anIdIsStillASeedAfterAShardMayHaveBeenRestored` is expected to fail.
 
 **Run later on the code before the mend (91a3c143).** `test_an_elements_id_can_be_a_seed` fails there. The test of reruns passed, as the long ids were unique too, so it now also requires that its nine ids fit 31 bits.
+
+**Closed as a limit.** Restarts keep their jumps, as nothing shows that a disk's snapshot was put back. After a restore, `allot resume --first-job-id` [takes back the leap](../waiting-for-resume.md). `ResumeStoriesTest.jobIdsLeapUnlessTheOperatorSaysWhereTheyGoOn` replaces the expected failure.

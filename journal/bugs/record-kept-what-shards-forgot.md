@@ -21,3 +21,5 @@ A restored pool has only its backup. Take two pools that were alike until the ba
 **A single task's cancel (N8).** This entry used to say that no fix is possible, as only the task's shard heard of it. From level 6, that shard mails the cancel's audit entry to the lane's next shard. A shard that has gone back reads those entries, and repeats the cancels before it starts anything of the lane. `aTasksCancelStands` was expected to fail, and `andItsTaskDoesNotStartMeanwhile` follows it. Each cancel costs a letter and a second row. It is still forgotten if the lane has one shard, if the other shard has lost it too or is waiting for its disks, or after 10,000 later ones.
 
 **The scripts.** Those of backup-4, 6, 10 and 12 take the lowest shard for the first that is saved, but shard 0 now comes last. To adapt them, sort the lane's shards by `(shard == 0, shard)` wherever they use `min`, `max` or `sorted`. In backup-2, have the proxy make the tokens at the `GET /v1/backup` that follows shard 0. Assert in each that `steps` is empty after the backup. So adapted, all five held once, as did their controls.
+
+**Later.** A pool that has gone back now [waits for `allot resume`](../waiting-for-resume.md), which shows the jobs and tokens that would come back. `ResumeStoriesTest` replaces the expected failure for a revocation.

@@ -36,3 +36,5 @@ A later model tried a fix. For 5 s, a peer that was no member declined any view 
 - `HistoryPacer` asks again after 250 ms, and a piece has 128 KiB. Repeats can pile up only on a link slower than about 4 Mbit/s.
 - The day for which a stopped peer keeps its vote is counted in the proposer's memory, so a restart begins it again. A date would count a pool's downtime too, and end the seat just when it is needed. The status now shows the vote, and `allot forget` ends it.
 - A draining peer whose disk cannot be written does not step down. It now [loses its shards](drain-pinned-a-full-disk.md), and then leaves by its drain.
+
+**N2 was later mended for copied files.** A peer [knows them by a birth time](../waiting-for-resume.md), and waits. Only a snapshot of a whole disk still passes.
