@@ -31,6 +31,14 @@ class BackupTest(PoolTestCase):
         with self.assertRaisesRegex(ValueError, "cut short"):
             self.client.restore(ours, [0])
 
+    def test_a_pool_that_has_not_gone_back_has_nothing_to_resume(self) -> None:
+        pause = self.client.pause()
+        self.assertEqual(pause["setbacks"], [])
+        self.client.resume(pause)
+        self.assertIn("does not wait", self.allot("resume", "--yes"))
+        with self.assertRaisesRegex(AllotError, "too late"):
+            self.client.resume(pause, first_job_id=5000)
+
     def test_a_refill_goes_on_past_a_shard_that_refuses(self) -> None:
         file = self.folder / "refill.zip"
         self.client.backup(file)

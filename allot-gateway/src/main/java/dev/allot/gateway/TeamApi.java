@@ -77,7 +77,7 @@ public final class TeamApi implements PoolApi {
     this(pool, subtree, readOnly, sender, false);
   }
 
-  TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender, boolean suspended) {
+  public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender, boolean suspended) {
     this.suspended = suspended;
     this.pool = pool;
     this.subtree = subtree;

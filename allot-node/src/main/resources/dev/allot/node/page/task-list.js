@@ -32,7 +32,7 @@ const CAUSES = {
   begin_time: "its time has not come",
   after_job: "an earlier job has not finished",
   job_limit: "its job runs as many as it may",
-  paused: "its lane is paused",
+  paused: "its lane is paused, or the whole pool is",
   file_store: "it waits for the file store",
   no_eligible_peer: "no peer fits it",
   capped: "a cap leaves no room for it",

@@ -107,6 +107,7 @@ final class CannedPool implements PoolApi {
   final BlockingQueue<Precondition> conditions = new LinkedBlockingQueue<>();
   volatile ApiError foundingFailure;
   String teamHash;
+  volatile boolean awaitsResume;
   OutputQuery lastOutputQuery;
 
   @Override
@@ -543,7 +544,7 @@ final class CannedPool implements PoolApi {
   @Override
   public void forTeam(String tokenHash, Reply<PoolApi> reply) {
     if (tokenHash.equals(teamHash)) {
-      reply.ok(new TeamApi(this, "b", false, new Sender("bea", null)));
+      reply.ok(new TeamApi(this, "b", false, new Sender("bea", null), awaitsResume));
     } else {
       reply.fail(new ApiError(ApiError.Code.UNAUTHORIZED, "the token is wrong"));
     }

@@ -264,6 +264,23 @@ class HttpApiTest {
   }
 
   @Test
+  void aSuspendedTokenCanOnlySeeHowThePoolIs() throws IOException {
+    String wanted = "{\"name\": \"ci\", \"lane\": \"b\"}";
+    String team = json(server.send("POST", "/v1/tokens", ADMIN, wanted)).get("token").asText();
+    server.pool.awaitsResume = true;
+
+    for (String path : List.of("/v1/results?lane=b", "/v1/jobs", "/v1/usage")) {
+      HttpResponse<String> refused = server.send("GET", path, team, "");
+      assertThat(refused.statusCode()).isEqualTo(503);
+      assertThat(refused.body()).contains("`allot resume`");
+      assertThat(server.send("GET", path, ADMIN, "").statusCode()).isEqualTo(200);
+    }
+    assertThat(server.send("GET", "/v1/status", team, "").statusCode()).isEqualTo(200);
+    assertThat(server.send("POST", "/v1/resume", team, "{\"pause\": 7}").statusCode())
+        .isEqualTo(403);
+  }
+
+  @Test
   void aPeerThatIsCutOffSaysThatItStoredNoTask() throws IOException {
     server.cutOff = true;
     String two =
