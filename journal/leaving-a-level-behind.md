@@ -1,0 +1,17 @@
+# Leaving a level behind
+
+**Problem.** A release speaks two levels. With level 7 open, level 5 leaves the wire, and about 50 comparisons of levels become constant. But data of every release must still open, and the folders of 0.3.0 to 0.7.0 hold a view at level 5. So does a pool of 0.8.0 whose upgrade was never finished. No peer of the new release could be admitted to such a view.
+
+| Option | Outcome |
+| --- | --- |
+| Speak three levels | It keeps every comparison, and the paths of level 5, for good. Not tried. |
+| Read a stored level 5 as 6, as formats 1 to 4 are read as 5 | One line, and wrong by reading. A view is its file plus the decrees after it, and one rule of applying a decree (`mayYetStop`) goes by the level. Two voters whose files were written at different epochs would replay the same decrees to different views. Beside running peers of 0.8.0 at level 5, one view would also have two levels. |
+| **Raise the level in the decree that restarts the pool** | Chosen. Stored views and decrees keep their level, and all peers agree on the step as on any other. |
+
+`ViewDraft.levelAfter` is the whole change: a draft admits those who speak that level, and adds the revision that raises it. Only a peer that restarts a stopped pool can draft on a view of level 5, as a running pool at that level admits no peer of this release. It refers such a peer with the advice to finish the upgrade first.
+
+**Checked.** `FormatTest` opens the disks of formats 1 to 5, each with a ballot that a power cut left half done, and finds level 6. On real peers, once each, `upgrade-stopped` passed from 0.7.0 (6ec30c84), and `upgrade` and `rolling-restart` from 0.8.0.
+
+**It also ended a known issue.** A task that joined a job of 0.6.0 lost its `ALLOT_JOB_ID` when its shard moved at level 5, and no pool runs at that level now.
+
+**No fields were added ahead of their use.** The plan was to open the level with every field that the coming features could foresee. But an unreleased level can grow in any commit, and its description is regenerated and never merged. Fields that nothing reads would only have been guesses that the format must keep.
