@@ -1,5 +1,7 @@
 package dev.allot.workload.judge;
 
+import java.util.stream.Stream;
+import java.util.SplittableRandom;
 import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
@@ -27,6 +29,9 @@ final class Fairness {
       Report.IdleSlotSeconds idle,
       Report.Windows windows,
       List<LaneShare> lanes) {}
+
+  /** An ideal that misses in three draws of ten passes all of these once in 35 times. */
+  private static final int OTHER_DRAWS = 10;
 
   private final History history;
   private final Layout layout;
@@ -110,7 +115,7 @@ final class Fairness {
         check.check(windows.stream().map(span -> LaneWindow.all(shares, excused, cpu, span)));
     if (windows.stream()
         .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
-      check.checkAtFinish(lanes, ideal.figures());
+      check.checkAtFinish(lanes, ideal.figures(), idealOnOtherDraws());
     }
     idle.check(windows, findings, margin);
     sureShares.check(findings);
@@ -124,6 +129,15 @@ final class Fairness {
         idle.figures(window),
         new Report.Windows(windows.size(), margin.closest(), worst),
         figures);
+  }
+
+  /** Each is run only when it is asked for. */
+  private Stream<Figures> idealOnOtherDraws() {
+    return new SplittableRandom(layout.workload.seed())
+        .longs(OTHER_DRAWS)
+        .mapToObj(layout.workload::withSeed)
+        .map(drawn -> Layout.withoutFaults(drawn, history.weights(), layout.rules))
+        .map(drawn -> IdealScheduler.run(drawn).figures());
   }
 
   /** A reading covers a second, which lies across two of the run's. */

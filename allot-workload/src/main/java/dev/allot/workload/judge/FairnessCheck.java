@@ -1,5 +1,6 @@
 package dev.allot.workload.judge;
 
+import java.util.function.ToDoubleFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -146,24 +147,39 @@ final class FairnessCheck {
             || !trickles.keepsUp(lane.node(), lane.span(), lane.due()));
   }
 
-  /** The stricter reading, for the window on which the ideal was measured. */
-  void checkAtFinish(List<LaneWindow> lanes, Figures ideal) {
-    Double idealError = ideal.worstShareErrorAtFinish();
-    if (idealError == null || idealError > IDEAL_AT_FINISH) {
+  /**
+   * The stricter reading, for the window on which the ideal was measured. One draw of the lengths
+   * can be lucky for the ideal, so a miss counts only if the ideal also passes on other draws.
+   */
+  void checkAtFinish(List<LaneWindow> lanes, Figures ideal, Stream<Figures> otherDraws) {
+    if (!isWithinAtFinish(ideal, IDEAL_AT_FINISH)) {
       return;
     }
     double creditPerService = LaneWindow.creditPerService(lanes);
-    for (LaneWindow lane : lanes) {
-      double credited = lane.tally().meter.creditedAtFinish / creditPerService;
-      Supplier<String> what = () -> describe(lane, credited) + ", crediting tasks as they finish";
-      if (hasBacklog(lane)
-          && margin.exceeded(Math.abs(lane.unexcusedError(credited)) / LIMIT, what)) {
+    ToDoubleFunction<LaneWindow> credited =
+        lane -> lane.tally().meter.creditedAtFinish / creditPerService;
+    ToDoubleFunction<LaneWindow> ofLimit =
+        lane -> Math.abs(lane.unexcusedError(credited.applyAsDouble(lane))) / LIMIT;
+    List<LaneWindow> backlogged = lanes.stream().filter(this::hasBacklog).toList();
+    if (backlogged.stream().anyMatch(lane -> ofLimit.applyAsDouble(lane) > 1)
+        && !otherDraws.allMatch(draw -> isWithinAtFinish(draw, LIMIT))) {
+      return;
+    }
+    for (LaneWindow lane : backlogged) {
+      Supplier<String> what =
+          () -> describe(lane, credited.applyAsDouble(lane)) + ", crediting tasks as they finish";
+      if (margin.exceeded(ofLimit.applyAsDouble(lane), what)) {
         findings.add(
             Promise.FAIRNESS,
             "a backlogged lane is over 5% off its due, crediting tasks as they finish",
             what);
       }
     }
+  }
+
+  private static boolean isWithinAtFinish(Figures figures, double limit) {
+    Double error = figures.worstShareErrorAtFinish();
+    return error != null && error <= limit;
   }
 
   private String describe(LaneWindow lane, double service) {

@@ -124,6 +124,14 @@ class FairnessTest {
   }
 
   @Test
+  void aLaneThatProgressesAndFinishesNothingIsCaught() {
+    Scene scene = new Scene("", "", "").backlog(0, 0, END).backlog(1, 0, END);
+    scene.runs(0, HALF, 0, END, 10).run(1, HALF, 0, END);
+
+    assertThat(scene.broken()).singleElement().asString().endsWith("crediting tasks as they finish");
+  }
+
+  @Test
   void slotsMayGatherForAWideTask() {
     Scene scene = new Scene("'never_suspended': ['l0']", "", "'slots': 4").backlog(0, 0, END);
     scene
