@@ -1,5 +1,6 @@
 package dev.allot.shard.queue;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -24,8 +25,18 @@ import org.jspecify.annotations.Nullable;
  * A lane's open queues on one shard, indexed so that neither a start nor an admission scans them.
  */
 public final class LaneQueues {
+  /**
+   * Among tasks of one shape and priority, the job that runs the fewest goes first, and then the
+   * one that has had the least time. Turns by starts would give the longest tasks all the slots.
+   */
+  public static final Comparator<TaskQueue> SHARE_ORDER =
+      Comparator.comparingLong((TaskQueue queue) -> -(long) queue.priority())
+          .thenComparingLong(queue -> queue.entry.account.running)
+          .thenComparingDouble(queue -> queue.entry.account.hadMs)
+          .thenComparingLong(queue -> queue.entry.turn);
+
   private final SetMultimap<String, TaskQueue> byJob = LinkedHashMultimap.create(1, 1);
-  private final Map<QueueKey, List<TaskQueue>> byKey = new HashMap<>();
+  private final Map<QueueKey, Account> byKey = new HashMap<>();
   private final Map<Shape, OfShape> byShape = new LinkedHashMap<>();
 
   /** Those with no open task, the longest unused first. */
@@ -39,12 +50,17 @@ public final class LaneQueues {
   private long awaitingJobs;
   private long heapBytes;
   private long nextTurn;
+
+  /** About the run time that a job has had if it was always busy. A new one starts from here. */
+  private double evenMs;
+
+  private int busyJobs;
   private Runnable onChange = () -> {};
 
   /** The waiting tasks that need the same of a peer. */
   public static final class OfShape {
     private final Shape shape;
-    private final NavigableSet<TaskQueue> startable = new TreeSet<>(TaskQueue.ORDER);
+    private final NavigableSet<TaskQueue> startable = new TreeSet<>(SHARE_ORDER);
     private long waitingTasks;
     private long startableTasks;
 
@@ -75,6 +91,21 @@ public final class LaneQueues {
     }
   }
 
+  /** What the queues of one key run, and have run. A restart closes a queue to new tasks. */
+  private static final class Account {
+    /** The oldest first. */
+    final List<TaskQueue> queues = new ArrayList<>(1);
+
+    long running;
+    double hadMs;
+    long countedAtMs;
+    int startableQueues;
+
+    boolean busy() {
+      return running > 0 || startableQueues > 0;
+    }
+  }
+
   /** What the index last knew of a queue. */
   static final class Entry {
     private long waitingTasks;
@@ -84,8 +115,8 @@ public final class LaneQueues {
     private boolean idle;
     private long turn;
 
-    /** The queues of its key, the oldest first. A restart closes a queue to new tasks. */
-    private List<TaskQueue> alike = List.of();
+    private long running;
+    private Account account = new Account();
 
     long turn() {
       return turn;
@@ -145,9 +176,9 @@ public final class LaneQueues {
   /** The caller then calls {@link #update}. */
   public void add(TaskQueue queue) {
     byJob.put(queue.key().job(), queue);
-    queue.entry.alike = byKey.computeIfAbsent(queue.key(), _ -> new ArrayList<>(1));
-    queue.entry.alike.add(queue);
-    queue.entry.alike.sort(Comparator.comparingLong(each -> each.id));
+    queue.entry.account = byKey.computeIfAbsent(queue.key(), _ -> new Account());
+    queue.entry.account.queues.add(queue);
+    queue.entry.account.queues.sort(Comparator.comparingLong(each -> each.id));
     heapBytes += queue.key().heapBytes();
   }
 
@@ -155,8 +186,8 @@ public final class LaneQueues {
   public void remove(TaskQueue queue) {
     index(queue, 0, 0, 0);
     byJob.remove(queue.key().job(), queue);
-    queue.entry.alike.remove(queue);
-    if (queue.entry.alike.isEmpty()) {
+    queue.entry.account.queues.remove(queue);
+    if (queue.entry.account.queues.isEmpty()) {
       byKey.remove(queue.key());
     }
     idle.remove(queue);
@@ -182,14 +213,49 @@ public final class LaneQueues {
 
   /** Sends a queue that has had its turn behind the others of its priority, with all of its key. */
   public void served(TaskQueue queue) {
-    for (TaskQueue each : queue.entry.alike) {
-      if (each.entry.startableTasks > 0) {
-        NavigableSet<TaskQueue> startable = requireNonNull(of(each.key().shape())).startable;
-        startable.remove(each);
-        each.entry.turn = nextTurn++;
-        startable.add(each);
-      }
+    resort(queue.entry.account, () -> {}, each -> each.entry.turn = nextTurn++);
+  }
+
+  /** Call it when one of the queue's tasks may have started or ended. */
+  public void countRunning(TaskQueue queue, long nowMs) {
+    long more = queue.running - queue.entry.running;
+    if (more == 0) {
+      return;
     }
+    queue.entry.running = queue.running;
+    Account account = queue.entry.account;
+    double ranMs = (double) account.running * (nowMs - account.countedAtMs);
+    evenMs += ranMs / Math.max(1, busyJobs);
+    resort(
+        account,
+        () -> {
+          account.hadMs += ranMs;
+          account.countedAtMs = nowMs;
+          count(account, more, 0);
+        },
+        _ -> {});
+  }
+
+  private void count(Account account, long moreRunning, int moreStartable) {
+    busyJobs -= account.busy() ? 1 : 0;
+    account.running += moreRunning;
+    account.startableQueues += moreStartable;
+    busyJobs += account.busy() ? 1 : 0;
+  }
+
+  /** Its queues leave their line while that by which they are sorted changes. */
+  private void resort(Account account, Runnable change, Consumer<TaskQueue> changeEach) {
+    if (account.startableQueues == 0) {
+      change.run();
+      return;
+    }
+    Set<TaskQueue> line = requireNonNull(of(account.queues.getFirst().key().shape())).startable;
+    List<TaskQueue> inLine =
+        account.queues.stream().filter(each -> each.entry.startableTasks > 0).toList();
+    inLine.forEach(line::remove);
+    change.run();
+    inLine.forEach(changeEach);
+    line.addAll(inLine);
   }
 
   private void index(TaskQueue queue, long waiting, long startable, long bytes) {
@@ -215,10 +281,15 @@ public final class LaneQueues {
     group.waitingTasks += more;
     group.startableTasks += startable - entry.startableTasks;
     if (startable > 0 && entry.startableTasks == 0) {
+      if (entry.account.startableQueues == 0) {
+        entry.account.hadMs = Math.max(entry.account.hadMs, evenMs);
+      }
       entry.turn = nextTurn++;
       group.startable.add(queue);
+      count(entry.account, 0, 1);
     } else if (startable == 0 && entry.startableTasks > 0) {
       group.startable.remove(queue);
+      count(entry.account, 0, -1);
     }
     entry.waitingTasks = waiting;
     entry.startableTasks = startable;

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tasks of one {@link QueueKey}, in order of arrival. Only its first few are ever on the heap. */
 public final class TaskQueue {
-  /** Within a lane, higher priorities go first, and equal ones take turns. */
+  /** Within a lane, higher priorities go first, and the shapes of equal ones take turns. */
   public static final Comparator<TaskQueue> ORDER =
       Comparator.comparingLong((TaskQueue queue) -> -(long) queue.priority())
           .thenComparingLong(queue -> queue.entry.turn());
@@ -235,7 +235,7 @@ public final class TaskQueue {
 
   /** Whether it goes before another startable queue of its lane. */
   public boolean before(TaskQueue other) {
-    return ORDER.compare(this, other) < 0;
+    return LaneQueues.SHARE_ORDER.compare(this, other) < 0;
   }
 
   /** The task that a grant would take. The queue must be startable. Null if the disk has failed. */

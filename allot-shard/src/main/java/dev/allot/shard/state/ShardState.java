@@ -331,6 +331,7 @@ public final class ShardState {
       count(queue, next, 1);
     }
     queue.lanePart.follow(previous, next, queue.lanePart.shapeOf(queue), loop);
+    queue.lanePart.waiting().countRunning(queue, loop.nowMs());
     changedClaims.add(task);
     changed(queue);
     if (previous != null && previous.state() == Claim.State.CANCELLED && queue.stopping == 0) {

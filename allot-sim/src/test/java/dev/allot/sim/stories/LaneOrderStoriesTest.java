@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import dev.allot.api.TaskRequest;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
@@ -39,5 +40,31 @@ class LaneOrderStoriesTest {
                         && run.fromMs() < lastMs))
         .as("starts of a lower priority, on 16 slots")
         .hasSizeLessThanOrEqualTo(meanMs < 1_000 ? 2 * 16 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 20000, 1", "2000, 60000, 1", "200, 20000, 3", "1000, 20000, 15"})
+  void jobsShareTheLanesSlotTimeWhateverTheLengthOfTheirTasks(
+      long shortMs, long longMs, int longJobs) {
+    Random random = new Random(1);
+    for (int job = 0; job < longJobs; job++) {
+      stage.submit(tasksOf("long" + job, 1_000, longMs, random));
+    }
+    stage.submit(tasksOf("short", (int) (5_000_000 / shortMs / 3), shortMs, random));
+    stage.submit(tasksOf("short", (int) (5_000_000 / shortMs / 3), shortMs, random));
+    stage.world.runForMs(360_000);
+
+    double even = 16.0 / (1 + longJobs);
+    System.out.println("PRIO " + shortMs + " " + longJobs + " " + stage.slotsUsed(280_000, task -> "short".equals(task.job())) / even);
+    assertThat(stage.slotsUsed(280_000, task -> "short".equals(task.job())))
+        .isBetween(0.8 * even, 1.2 * even);
+  }
+
+  private static List<TaskRequest> tasksOf(String job, int count, long meanMs, Random random) {
+    return Stream.generate(
+            () -> TaskRequest.builder("a").job(job).sleepMs(meanMs / 2 + random.nextLong(meanMs)))
+        .map(TaskRequest.Builder::build)
+        .limit(count)
+        .toList();
   }
 }
