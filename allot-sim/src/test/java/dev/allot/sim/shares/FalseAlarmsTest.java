@@ -1,5 +1,6 @@
 package dev.allot.sim.shares;
 
+import dev.allot.workload.dues.JudgeRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.workload.format.WorkloadFile;
@@ -40,6 +41,6 @@ class FalseAlarmsTest {
            {"lane": "b", "arrival": {"outstanding": 20}, "duration_ms": {"fixed": 2000}}]}
         """;
 
-    assertThat(Judge.judge(Twin.play(WorkloadFile.parse(workload), Set.of())).violations()).isEmpty();
+    assertThat(Judge.judge(Twin.play(WorkloadFile.parse(workload), Set.of()), JudgeRules.MENDED).violations()).isEmpty();
   }
 }

@@ -36,7 +36,7 @@ public record TaskKind(
 
     /** A task takes the slots whose memory it declares. */
     public int widthOn(Group peer) {
-      long eachMb = Math.max(1, peer.memoryMbOrDefault() / peer.slots());
+      long eachMb = Math.max(1, peer.memoryMbOrDefault() / Math.max(1, peer.slots()));
       return Math.clamp(Math.ceilDiv(limitMb, eachMb), slots, Math.max(slots, peer.slots()));
     }
 
@@ -61,7 +61,7 @@ public record TaskKind(
     public double limitMbOn(Group peer) {
       return limitMb > 0
           ? limitMb
-          : DEFAULT_LIMIT * (double) peer.memoryMbOrDefault() * slots / peer.slots();
+          : DEFAULT_LIMIT * (double) peer.memoryMbOrDefault() * slots / Math.max(1, peer.slots());
     }
   }
 
