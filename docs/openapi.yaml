@@ -1999,7 +1999,8 @@ components:
         devices: {type: object, additionalProperties: {type: integer}}
         account: {type: string}
         exclusive: {type: boolean}
-        tasks: {type: integer}
+        tasks: {type: integer, description: "Those that wait, and what slowed ones lack of full speed beyond the pool's idle room."}
+        slowed: {type: integer, description: The running tasks that are below full speed.}
         fits: {type: boolean, description: Whether some peer that takes tasks could run one if it were idle.}
     Waits:
       type: object

@@ -33,13 +33,14 @@ def scale() -> bool:
     """Takes one step, and returns whether there may be more to do."""
     demand = get("/v1/demand")
     # The new workers are like the old peers, so they cannot help a shape that fits none.
-    waiting = any(shape["fits"] for shape in demand.get("shapes", []))
+    shapes = [shape for shape in demand.get("shapes", []) if shape["fits"]]
+    waiting = any(shape["tasks"] for shape in shapes)
     fleet = workers()
     idle = fleet - busy_peers()
     if waiting and len(fleet) < MOST_WORKERS:
         allot("up", "--workers", str(len(fleet) + 1))
         print("workers:", len(fleet) + 1)
-    elif idle and not waiting and not demand.get("unreachable_shards"):
+    elif idle and not shapes and not demand.get("unreachable_shards"):
         leaving = idle.pop()
         allot("drain", leaving, "--within", "30s")
         while leaving in workers():

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.meter.Run;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
@@ -73,11 +74,11 @@ public final class ShardMetrics {
   public List<LaneDemand> demand() {
     return state.laneParts.values().stream()
         .filter(part -> part.waitingTasks() + part.meter().claimedSlots() > 0)
-        .map(ShardMetrics::demandOf)
+        .map(this::demandOf)
         .toList();
   }
 
-  private static LaneDemand demandOf(LanePart part) {
+  private LaneDemand demandOf(LanePart part) {
     Map<Shape, Long> unlimited = new LinkedHashMap<>();
     for (LaneQueues.OfShape group : part.waiting().shapes()) {
       long parked = part.waiting().parked().startableTasks(group.shape());
@@ -99,7 +100,21 @@ public final class ShardMetrics {
     }
     unlimited.forEach((shape, tasks) -> ready.add(new LaneDemand.Ready(shape, tasks, null, 0)));
     ready.removeIf(line -> line.tasks() == 0);
-    return new LaneDemand(part.lane(), part.meter().claimedSlots(), runningByJob, ready);
+    return new LaneDemand(part.lane(), part.meter().claimedSlots(), runningByJob, ready, state.level >= 7 ? runningOf(part.meter()) : null);
+  }
+
+  private static List<LaneDemand.Running> runningOf(Meter meter) {
+    Map<Shape, LaneDemand.Running> byShape = new LinkedHashMap<>();
+    for (Run run : meter.runs()) {
+      if (!run.silent()) {
+        double speed = meter.suspended(run.claim()) ? 1 : meter.speed(run.claim());
+        byShape.merge(
+            run.shape(),
+            new LaneDemand.Running(run.shape(), run.slots() * speed, speed < 1 ? 1 : 0, 1 - speed),
+            LaneDemand.Running::plus);
+      }
+    }
+    return List.copyOf(byShape.values());
   }
 
   /** The queues that have unfinished tasks, up to {@code most} of them. */

@@ -1,5 +1,7 @@
 package dev.allot.gateway.pool;
 
+import dev.allot.view.Member;
+import java.util.stream.Stream;
 import dev.allot.api.Demand;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums what could start on each shard, and leaves out what a pause or a limit would hold back. */
 public final class DemandReader {
+  private static final Comparator<Shape> SHAPE_ORDER =
+      Comparator.comparingInt(Shape::slots).thenComparing(Shape::toString);
+
   private record LimitedJob(int lane, @Nullable String job) {}
 
   private final Loop loop;
@@ -63,13 +68,16 @@ public final class DemandReader {
           .capsOn(part.lane())
           .forEach(cap -> usedOfCap.merge(cap.id(), part.heldSlots(), Long::sum));
     }
+    Map<Shape, LaneDemand.Running> running = new TreeMap<>(SHAPE_ORDER);
+    parts.stream()
+        .flatMap(part -> Stream.ofNullable(part.running()).flatMap(List::stream))
+        .forEach(runs -> running.merge(normalized(runs.shape()), runs, LaneDemand.Running::plus));
     parts.removeIf(part -> view.poolConfig().pauses(part.lane()));
 
     Map<Shape, OptionalInt> widths = new HashMap<>();
     Function<Shape, OptionalInt> widthOf =
         shape -> widths.computeIfAbsent(shape, _ -> leastWidth(shape, view));
-    Map<Shape, Long> counts =
-        new TreeMap<>(Comparator.comparingInt(Shape::slots).thenComparing(Shape::toString));
+    Map<Shape, Long> counts = new TreeMap<>(SHAPE_ORDER);
     for (LaneDemand part : parts) {
       List<Lane> caps = lanes.capsOn(part.lane());
       for (LaneDemand.Ready line : part.ready()) {
@@ -88,6 +96,7 @@ public final class DemandReader {
         }
       }
     }
+    addSlowed(running, view, counts);
     List<Demand.OfShape> shapes = new ArrayList<>();
     counts.forEach(
         (shape, tasks) ->
@@ -100,8 +109,33 @@ public final class DemandReader {
                     shape.account(),
                     shape.exclusive(),
                     tasks,
-                    widthOf.apply(shape).isPresent())));
+                    widthOf.apply(shape).isPresent(),
+                    running.containsKey(shape) ? running.get(shape).slowedTasks() : 0)));
     return shapes;
+  }
+
+  /**
+   * Tasks do not move, so they stay slowed beside a new, idle worker. Idle room is taken off what
+   * they lack, or an autoscaler would add workers without end.
+   */
+  private static void addSlowed(
+      Map<Shape, LaneDemand.Running> running, View view, Map<Shape, Long> counts) {
+    List<Member> peers = view.members().stream().filter(Member::takesTasks).toList();
+    double idle =
+        peers.stream().mapToLong(Member::slots).sum()
+            - running.values().stream().mapToDouble(LaneDemand.Running::slots).sum();
+    for (Map.Entry<Shape, LaneDemand.Running> each : running.entrySet()) {
+      Shape shape = each.getKey();
+      LaneDemand.Running runs = each.getValue();
+      if (runs.slowedTasks() > 0) {
+        int width = leastWidth(shape, view).orElse(shape.slots());
+        long fitting = peers.stream().filter(shape::fits).mapToLong(Member::slots).sum();
+        double room = Math.max(0, Math.min(idle, fitting - runs.slots())) / width;
+        double met = Math.min(room, runs.lackingTasks());
+        idle -= met * width;
+        counts.merge(shape, Math.round(runs.lackingTasks() - met), Long::sum);
+      }
+    }
   }
 
   /** Empty if no peer could take it. */

@@ -72,9 +72,9 @@ final class PoolMetrics {
   /** The plain shape is there even at 0, so that no demand differs from no answer. */
   private void addDemand(Demand demand) {
     Map<Labels, Long> tasks = new LinkedHashMap<>();
-    tasks.put(labelsOf(new Demand.OfShape(1, 0, List.of(), Map.of(), null, false, 0, true)), 0L);
+    tasks.put(labelsOf(new Demand.OfShape(1, 0, List.of(), Map.of(), null, false, 0, true, 0)), 0L);
     demand.shapes().forEach(shape -> tasks.merge(labelsOf(shape), shape.tasks(), Long::sum));
-    gauge("allot_demand_tasks", "Tasks that wait only for machines.", tasks, Long::doubleValue);
+    gauge("allot_demand_tasks", "Tasks that only lack machines.", tasks, Long::doubleValue);
   }
 
   private void addPeer(Map<Labels, PeerReadings> peer) {

@@ -408,7 +408,7 @@ final class CannedPool implements PoolApi {
   @Override
   public void demand(Reply<Demand> reply) {
     var wide =
-        new Demand.OfShape(8, 1024, List.of("ssd"), Map.of("gpu", 2), "ann", false, 3, false);
+        new Demand.OfShape(8, 1024, List.of("ssd"), Map.of("gpu", 2), "ann", false, 3, false, 0);
     reply.ok(new Demand(List.of(wide), List.of()));
   }
 

@@ -65,6 +65,23 @@ class DemandStoriesTest {
   }
 
   @Test
+  void whatSlowedTasksLackIsDemandUntilThePoolHasIdleRoomForIt() {
+    stage.submit(10, task("a").build());
+    stage.world.runForMs(5_000);
+    stage.submit(4, task("capped/x").build());
+
+    assertThat(demand()).extracting(Demand.OfShape::tasks).containsExactly(4L);
+
+    stage.pool.start(stage.pool.add(Stage.peers(1, 8)));
+    stage.world.runForMs(20_000);
+
+    assertThat(demand())
+        .singleElement()
+        .satisfies(shape -> assertThat(shape.tasks()).isZero())
+        .satisfies(shape -> assertThat(shape.slowed()).isGreaterThanOrEqualTo(4));
+  }
+
+  @Test
   void aLimitedJobAsksForItsFreePlaces() {
     stage.submit(200, task("a").job("limited").maxRunning(14).build());
 
