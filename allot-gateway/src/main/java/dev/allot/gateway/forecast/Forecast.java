@@ -175,18 +175,26 @@ final class Forecast {
     return high;
   }
 
-  /** Jobs of one priority start tasks in turn, so the other starts at most as many as this one. */
+  /**
+   * Jobs of one priority and shape share slot-time, so the other does at most as much work as this
+   * one. Different shapes start tasks in turn.
+   */
   private static Rival jobAsRival(Batch other, Batch own, boolean atWorst) {
     int ahead = Integer.compare(other.key.priority(), own.key.priority());
     boolean mayStart =
         own.waiting > 0 && ahead >= 0 && (!other.held || (atWorst && !awaits(other.key, own.key)));
+    boolean shares = mayStart && ahead == 0 && other.key.shape().equals(own.key.shape());
     long waiting = other.stream && other.waiting > 0 && ahead == 0 ? own.waiting : other.waiting;
-    long starts = !mayStart ? 0 : ahead > 0 ? waiting : Math.min(waiting, own.waiting);
+    long starts = !mayStart ? 0 : ahead > 0 || shares ? waiting : Math.min(waiting, own.waiting);
     double slots =
         Math.min(other.slots + (double) starts * other.room.width(), other.room.mostSlots());
     boolean endless = other.stream && (other.waiting == 0 || ahead > 0);
-    return new Rival(
-        Math.max(slots, other.slots), endless ? NEVER_MS : other.work(starts, atWorst));
+    double work = endless ? NEVER_MS : other.work(starts, atWorst);
+    if (shares && !endless) {
+      double even = Math.min(other.stream ? NEVER_MS : work, own.work(own.waiting, atWorst));
+      work = atWorst ? Math.max(even, other.work(0, true)) : even;
+    }
+    return new Rival(Math.max(slots, other.slots), work);
   }
 
   private static boolean awaits(QueueKey later, QueueKey first) {
