@@ -51,7 +51,8 @@ class DemandStoriesTest {
 
     assertThat(demand())
         .extracting(Demand.OfShape::tasks)
-        .containsExactly(16L - stage.running().size());
+        .as("the cap, less the pool's slots")
+        .containsExactly(16L - 10);
   }
 
   @Test
