@@ -58,6 +58,30 @@ class CrowdedPeersTest {
     assertWithin(0.05, report);
   }
 
+  @Test
+  @Tag("sweep")
+  void aTeamThatHadThePoolToItselfForAMomentFinishesMostOfItsShare() {
+    String others =
+        """
+        {"lane": "t%d", "arrival": {"outstanding": 40}, "duration_ms": {"log_uniform": [5000, 60000]}, "from_s": 2}\
+        """;
+    Report report =
+        run(
+            """
+            {"seed": 1, "run_s": 605, "warmup_s": 5,
+             "pool": [{"peers": 12, "slots": 8}],
+             "lanes": {"first": 1, "t0": 9, "t1": 9, "t2": 9},
+             "streams": [
+               {"lane": "first", "arrival": {"outstanding": 150}, "duration_ms": {"log_uniform": [30000, 120000]}},
+               %s]}
+            """
+                .formatted(IntStream.range(0, 3).mapToObj(others::formatted).collect(joining(","))));
+
+    assertWithin(0.05, report);
+    assertThat(report.lanes())
+        .allSatisfy(lane -> assertThat(lane.errorAtFinish()).as(lane.lane()).isGreaterThan(-0.25));
+  }
+
   private static Report run(String workload) {
     return Simulation.run(WorkloadFile.parse(workload));
   }
