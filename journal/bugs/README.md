@@ -20,14 +20,12 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
 | N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
-| N24 | [`--exclusive` differs from Slurm.](a-steps-children-ran-on.md) | `ExclusiveTaskStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
 | | [A GPU task of a lower priority never gets its turn.](gpu-task-behind-plain-backlog.md) | `PassedTaskStoriesTest` |
 | N63 | [Brief tasks get none of a cap while a wide one waits for it.](backfill-starved-a-wide-task.md) | `ShortLaneStoriesTest` |
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
-| N65, shares-4 | [Sleeping commands are not held back.](sleeping-commands-pay-less.md) | `WaitingCommandsStoriesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
 | N73 | [Linux leaves a lane short of CPU.](borrower-takes-a-neighbours-cpu.md) | `SpeedTest` |

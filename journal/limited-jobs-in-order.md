@@ -1,0 +1,31 @@
+# A limited job starts in order
+
+People write `--array=1-10%1` to cut a long computation into steps. On real peers the steps ran shuffled, and the job succeeded with a wrong sum (others-4). A job's tasks lie on four shards by their keys, and a shard [reused its permit](job-limits.md) for all its own tasks before another had a turn.
+
+| option | verdict |
+| --- | --- |
+| Warn, or tell people to set `shards: 1` | No fix. |
+| Put the job on one shard | Only reasoned about. A key is checked and looked up only on its own shard. |
+| Make each item wait for the one before, as `after_each` does | Only reasoned about. It serves `%1` alone, and a cancelled or refused item breaks the chain. |
+| Let the issuer poll all shards before its first permit | Only reasoned about. The poll can overtake a piece of the request that is still on its way, so the order would hold only nearly always. |
+| **Shards report their next items, and the issuer merges them** | Built. |
+
+A permit is now for one task, which keeps it through its retries. Three things could still let a later item pass, and each has a story in `ItemOrderStoriesTest`:
+
+- **The request arrives in pieces.** The gateway marks each task with the number of its job's items in the request. Each shard reports how many it has seen, duplicates and refusals included, and the issuer waits until the counts add up. It gives up after 60 s, as a piece may never come.
+- **Shards hear at different times** that an awaited job has ended, that a hold is lifted, or that a begin time has come. So they also report tasks that are kept back, with a digest of what they wait for. Such a task stops those with the same digest, which are about to be equally free, and no others. Otherwise one item that fits no peer would stop its job for ever.
+- **A parked queue reports nothing.** We first planned to let the issuer call such queues back. Two shards would then have parked and loaded the same job in turn without end. So up to 1,000 limited jobs on a shard are not parked.
+
+The issuer stores the reports, so its next owner needs no poll. The price is that a job waits while the shard of its next item is away, and that a permit passes through the issuer between any two tasks. In simulation a round still loses under 25 ms, which is the bound that `JobLimitStoriesTest` sets for permits that are reused. Tasks with no item still reuse them.
+
+## What else shards show through
+
+We went through the manual's other orders and counts, with one lane on four shards and 16 slots, in simulation.
+
+| statement | finding |
+| --- | --- |
+| A higher priority goes first | With tasks of 5 s, no lower one started while 1, 10 or 100 urgent ones waited. With tasks of 100 ms, 6, 11 and 21 did, as shards refill their slots within a budget. The manual now says so, and `LaneOrderStoriesTest` holds it. |
+| First come, first served | Only on each shard. Of 400 jobs of one task each, the worst was 90 places from its turn with tasks of 5 s, and 275 with tasks of 100 ms, as a shard keeps the slots that it frees for 2 s. An exact order would need the decider for every start. The manual now says "roughly". |
+| `max_running` and caps | They hold for the whole pool, by permits. |
+| `max_waiting` | Each shard takes an equal part, so a small limit can refuse a task early. The manual now says so. |
+| The place in line in `why` | It is the task's place on its shard, times the number of shards. The manual now calls it an estimate. |
