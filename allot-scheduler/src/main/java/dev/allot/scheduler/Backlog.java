@@ -1,5 +1,6 @@
 package dev.allot.scheduler;
 
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.meter.Run;
 import dev.allot.task.Obstacle;
@@ -20,6 +21,11 @@ public interface Backlog {
     /** That of the first task. */
     int priority();
 
+    /** That of the first task; null if it is not to be told. */
+    default @Nullable NextJob job() {
+      return null;
+    }
+
     /** The first task's point on the ring. */
     long point();
 
@@ -32,6 +38,15 @@ public interface Backlog {
     /** Claims the first task, and opens its run in the meter. */
     void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer);
   }
+
+  /**
+   * The job whose turn it is on a shard.
+   *
+   * @param name a hash
+   * @param running how many such tasks it runs from that shard
+   */
+  @Since(7)
+  record NextJob(int name, long running) {}
 
   /** That a worker gave a claim back, and why if it had no room. */
   record Refusal(PeerId worker, Shape shape, @Nullable Obstacle obstacle) {}

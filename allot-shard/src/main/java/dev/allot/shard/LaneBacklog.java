@@ -138,6 +138,13 @@ public final class LaneBacklog implements Backlog {
     }
 
     @Override
+    public @Nullable NextJob job() {
+      return state.level >= 7
+          ? new NextJob(queue.key().job().hashCode(), LaneQueues.runningAlike(queue))
+          : null;
+    }
+
+    @Override
     public long point() {
       OpenTask first = first();
       return first == null

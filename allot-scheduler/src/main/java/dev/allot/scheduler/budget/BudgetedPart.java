@@ -413,7 +413,8 @@ public final class BudgetedPart {
               Math.max(0, tasks),
               line == null ? 0 : line.priority(),
               line == null ? 0 : line.point(),
-              meter.usualMs(shape)));
+              meter.usualMs(shape),
+ line == null ? null : line.job()));
     }
     return shapes;
   }

@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import java.util.function.ToIntFunction;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -486,15 +488,28 @@ final class Decider {
         : started.wide() && waiting.claimed == 0 && waitedMs >= WIDE_TURN_MS;
   }
 
-  /** The highest priority goes first, and then the shard that has waited longest. */
+  /**
+   * The highest priority goes first, and then the shard that has waited longest. That yields to one
+   * whose next job runs fewer tasks, or a job that is on few shards would lose all its slots.
+   */
   private PartState nextPart(ShapeQueue queue, PeerId worker, int freedOn) {
-    return tally.parts.values().stream()
-        .filter(part -> part.takesGrants(queue) && !part.avoids(worker, loop.nowMs()))
-        .max(
-            Comparator.<PartState>comparingInt(
-                    part -> requireNonNull(part.of(queue.shape)).priority())
-                .thenComparingLong(part -> waitedMs(part, queue, freedOn)))
-        .orElseThrow();
+    ToIntFunction<PartState> priority = part -> requireNonNull(part.of(queue.shape)).priority();
+    List<PartState> parts =
+        tally.parts.values().stream()
+            .filter(part -> part.takesGrants(queue) && !part.avoids(worker, loop.nowMs()))
+            .toList();
+    PartState next =
+        Collections.max(
+            parts,
+            Comparator.comparingInt(priority)
+                .thenComparingLong(part -> waitedMs(part, queue, freedOn)));
+    for (PartState part : parts) {
+      if (priority.applyAsInt(part) == priority.applyAsInt(next)
+          && part.hasNeedierJobThan(next, queue.shape)) {
+        next = part;
+      }
+    }
+    return next;
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.scheduler.Backlog;
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.meter.EvictionMeter;
 import dev.allot.task.Shape;
@@ -51,9 +53,11 @@ public record PartReport(
    * @param priority that of the first of them
    * @param point the first one's, on the ring
    * @param usualMs how long they have lately taken; 0 if none has ended
+   * @param job that of the first of them
    */
   public record OfShape(
-      Shape shape, long claimed, float held, long tasks, int priority, long point, long usualMs) {}
+      Shape shape, long claimed, float held, long tasks, int priority, long point, long usualMs,
+ @Since(7) Backlog.@Nullable NextJob job) {}
 
   /** Its claimed slots, and one for each task that could start. */
   long demand() {

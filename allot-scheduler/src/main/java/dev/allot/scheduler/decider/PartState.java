@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import static java.util.Objects.requireNonNull;
+import dev.allot.scheduler.Backlog;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import java.util.ArrayDeque;
@@ -146,6 +148,17 @@ final class PartState {
   /** Those that could start, and have not been granted. */
   long tasks(Shape shape) {
     return Math.max(0, toldTasks(shape) - granted.getOrDefault(shape, Granted.NONE).tasks);
+  }
+
+  /** Whether its next task is of another job than the other's next, and one that runs fewer. */
+  boolean hasNeedierJobThan(PartState other, Shape shape) {
+    Backlog.NextJob own = requireNonNull(of(shape)).job();
+    Backlog.NextJob theirs = requireNonNull(other.of(shape)).job();
+    return own != null
+        && theirs != null
+        && own.name() != theirs.name()
+        && own.running() + granted.getOrDefault(shape, Granted.NONE).tasks
+            < theirs.running() + other.granted.getOrDefault(shape, Granted.NONE).tasks;
   }
 
   private long toldTasks(Shape shape) {

@@ -40,7 +40,7 @@ class PartStateTest {
 
   private static PartReport report(long serial, long obeyed) {
     var plain =
-        new PartReport.OfShape(Shape.PLAIN, obeyed, (float) obeyed, TASKS - obeyed, 0, 0, 0);
+        new PartReport.OfShape(Shape.PLAIN, obeyed, (float) obeyed, TASKS - obeyed, 0, 0, 0, null);
     return new PartReport(
         0,
         1,

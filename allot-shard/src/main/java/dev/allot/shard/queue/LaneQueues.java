@@ -216,6 +216,11 @@ public final class LaneQueues {
     resort(queue.entry.account, () -> {}, each -> each.entry.turn = nextTurn++);
   }
 
+  /** The running tasks of all the queues of its key. */
+  public static long runningAlike(TaskQueue queue) {
+    return queue.entry.account.running;
+  }
+
   /** Call it when one of the queue's tasks may have started or ended. */
   public void countRunning(TaskQueue queue, long nowMs) {
     long more = queue.running - queue.entry.running;

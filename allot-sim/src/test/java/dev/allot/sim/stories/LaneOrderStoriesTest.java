@@ -1,5 +1,7 @@
 package dev.allot.sim.stories;
 
+import dev.allot.testkit.World;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.allot.api.TaskRequest;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -55,9 +57,23 @@ class LaneOrderStoriesTest {
     stage.world.runForMs(360_000);
 
     double even = 16.0 / (1 + longJobs);
-    System.out.println("PRIO " + shortMs + " " + longJobs + " " + stage.slotsUsed(280_000, task -> "short".equals(task.job())) / even);
     assertThat(stage.slotsUsed(280_000, task -> "short".equals(task.job())))
         .isBetween(0.8 * even, 1.2 * even);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aShortJobKeepsSlotsWhenOnlySomeShardsHaveTasksOfItLeft(int seed) {
+    Stage pool = new Stage(new World(seed), 8, Map.of("a", lane(1)), _ -> {}, peers(3, 4));
+    long sentAtMs = pool.world.nowMs();
+    pool.submit(300, TaskRequest.builder("a").job("long").sleepMs(20_000L).build());
+    pool.submit(tasksOf("short", 300, 200, new Random(seed)));
+    pool.world.runForMs(200_000);
+
+    assertThat(pool.runs(run -> "short".equals(run.request().job())))
+        .as("60 slot-seconds, which take 10 s on half of the slots, after the first long tasks")
+        .hasSize(300)
+        .allMatch(run -> run.toMs() < sentAtMs + 40_000);
   }
 
   private static List<TaskRequest> tasksOf(String job, int count, long meanMs, Random random) {

@@ -148,27 +148,26 @@ final class FairnessCheck {
   }
 
   /**
-   * The stricter reading, for the window on which the ideal was measured. One draw of the lengths
-   * can be lucky for the ideal, so a miss counts only if the ideal also passes on other draws.
+   * The stricter reading, for the window on which the ideal was measured. One draw of the tasks can
+   * be lucky for the ideal. If it misses on another, only twice its worst miss counts as one.
    */
   void checkAtFinish(List<LaneWindow> lanes, Figures ideal, Stream<Figures> otherDraws) {
-    if (!isWithinAtFinish(ideal, IDEAL_AT_FINISH)) {
+    Double idealError = ideal.worstShareErrorAtFinish();
+    if (idealError == null || idealError > IDEAL_AT_FINISH) {
       return;
     }
     double creditPerService = LaneWindow.creditPerService(lanes);
     ToDoubleFunction<LaneWindow> credited =
         lane -> lane.tally().meter.creditedAtFinish / creditPerService;
-    ToDoubleFunction<LaneWindow> ofLimit =
-        lane -> Math.abs(lane.unexcusedError(credited.applyAsDouble(lane))) / LIMIT;
+    ToDoubleFunction<LaneWindow> error =
+        lane -> Math.abs(lane.unexcusedError(credited.applyAsDouble(lane)));
     List<LaneWindow> backlogged = lanes.stream().filter(this::hasBacklog).toList();
-    if (backlogged.stream().anyMatch(lane -> ofLimit.applyAsDouble(lane) > 1)
-        && !otherDraws.allMatch(draw -> isWithinAtFinish(draw, LIMIT))) {
-      return;
-    }
+    boolean anyMiss = backlogged.stream().mapToDouble(error).anyMatch(each -> each > LIMIT);
+    double limit = anyMiss ? limitAtFinish(otherDraws) : LIMIT;
     for (LaneWindow lane : backlogged) {
       Supplier<String> what =
           () -> describe(lane, credited.applyAsDouble(lane)) + ", crediting tasks as they finish";
-      if (margin.exceeded(ofLimit.applyAsDouble(lane), what)) {
+      if (margin.exceeded(error.applyAsDouble(lane) / limit, what)) {
         findings.add(
             Promise.FAIRNESS,
             "a backlogged lane is over 5% off its due, crediting tasks as they finish",
@@ -177,9 +176,13 @@ final class FairnessCheck {
     }
   }
 
-  private static boolean isWithinAtFinish(Figures figures, double limit) {
-    Double error = figures.worstShareErrorAtFinish();
-    return error != null && error <= limit;
+  private static double limitAtFinish(Stream<Figures> idealDraws) {
+    double worst =
+        idealDraws
+            .mapToDouble(draw -> requireNonNullElse(draw.worstShareErrorAtFinish(), 0.0))
+            .max()
+            .orElse(0);
+    return worst <= LIMIT ? LIMIT : 2 * worst;
   }
 
   private String describe(LaneWindow lane, double service) {
