@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.meter.Run;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
@@ -8,6 +7,7 @@ import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.meter.Meter;
+import dev.allot.meter.Run;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.LaneQueues;
@@ -100,7 +100,12 @@ public final class ShardMetrics {
     }
     unlimited.forEach((shape, tasks) -> ready.add(new LaneDemand.Ready(shape, tasks, null, 0)));
     ready.removeIf(line -> line.tasks() == 0);
-    return new LaneDemand(part.lane(), part.meter().claimedSlots(), runningByJob, ready, state.level >= 7 ? runningOf(part.meter()) : null);
+    return new LaneDemand(
+        part.lane(),
+        part.meter().claimedSlots(),
+        runningByJob,
+        ready,
+        state.level >= 7 ? runningOf(part.meter()) : null);
   }
 
   private static List<LaneDemand.Running> runningOf(Meter meter) {

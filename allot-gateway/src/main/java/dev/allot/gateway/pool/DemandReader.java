@@ -1,7 +1,5 @@
 package dev.allot.gateway.pool;
 
-import dev.allot.view.Member;
-import java.util.stream.Stream;
 import dev.allot.api.Demand;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
@@ -14,6 +12,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.usage.LaneDemand;
 import dev.allot.task.Shape;
+import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sums what could start on each shard, and leaves out what a pause or a limit would hold back. */

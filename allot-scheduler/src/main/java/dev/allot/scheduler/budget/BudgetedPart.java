@@ -414,7 +414,7 @@ public final class BudgetedPart {
               line == null ? 0 : line.priority(),
               line == null ? 0 : line.point(),
               meter.usualMs(shape),
- line == null ? null : line.job()));
+              line == null ? null : line.job()));
     }
     return shapes;
   }

@@ -1,7 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import java.util.function.ToIntFunction;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,12 +16,14 @@ import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.scheduler.Backlog;
 import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.meter.EvictionMeter;
+import dev.allot.scheduler.Backlog;
 import dev.allot.task.Shape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +56,14 @@ public record PartReport(
    * @param job that of the first of them
    */
   public record OfShape(
-      Shape shape, long claimed, float held, long tasks, int priority, long point, long usualMs,
- @Since(7) Backlog.@Nullable NextJob job) {}
+      Shape shape,
+      long claimed,
+      float held,
+      long tasks,
+      int priority,
+      long point,
+      long usualMs,
+      @Since(7) Backlog.@Nullable NextJob job) {}
 
   /** Its claimed slots, and one for each task that could start. */
   long demand() {

@@ -1,8 +1,9 @@
 package dev.allot.scheduler.decider;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.scheduler.Backlog;
+
 import dev.allot.env.PeerId;
+import dev.allot.scheduler.Backlog;
 import dev.allot.task.Shape;
 import java.util.ArrayDeque;
 import java.util.Deque;

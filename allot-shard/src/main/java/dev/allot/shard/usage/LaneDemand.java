@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param running null below level 7
  */
 public record LaneDemand(
-    int lane, long heldSlots, Map<String, Integer> runningByJob, List<Ready> ready,
- @Since(7) @Nullable List<Running> running) {
+    int lane,
+    long heldSlots,
+    Map<String, Integer> runningByJob,
+    List<Ready> ready,
+    @Since(7) @Nullable List<Running> running) {
   /** So many tasks of one shape. They have a job only if that has a limit. */
   public record Ready(Shape shape, long tasks, @Nullable String job, int maxRunning) {}
 

@@ -88,7 +88,8 @@ class ShardBacklogTest {
         .isEqualTo(alike.stream().mapToLong(TaskQueue::waiting).sum());
     assertThat(group.startableTasks())
         .isEqualTo(startable.stream().mapToLong(TaskQueue::waiting).sum());
-    assertThat(group.first()).isEqualTo(startable.stream().min(LaneQueues.SHARE_ORDER).orElse(null));
+    assertThat(group.first())
+        .isEqualTo(startable.stream().min(LaneQueues.SHARE_ORDER).orElse(null));
   }
 
   @Test

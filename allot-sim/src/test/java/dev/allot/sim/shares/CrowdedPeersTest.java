@@ -75,7 +75,8 @@ class CrowdedPeersTest {
                {"lane": "first", "arrival": {"outstanding": 150}, "duration_ms": {"log_uniform": [30000, 120000]}},
                %s]}
             """
-                .formatted(IntStream.range(0, 3).mapToObj(others::formatted).collect(joining(","))));
+                .formatted(
+                    IntStream.range(0, 3).mapToObj(others::formatted).collect(joining(","))));
 
     assertWithin(0.05, report);
     assertThat(report.lanes())

@@ -1,8 +1,8 @@
 package dev.allot.sim.shares;
 
-import dev.allot.workload.dues.JudgeRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.judge.Judge;
 import dev.allot.workload.report.Report;
@@ -41,6 +41,9 @@ class FalseAlarmsTest {
            {"lane": "b", "arrival": {"outstanding": 20}, "duration_ms": {"fixed": 2000}}]}
         """;
 
-    assertThat(Judge.judge(Twin.play(WorkloadFile.parse(workload), Set.of()), JudgeRules.MENDED).violations()).isEmpty();
+    assertThat(
+            Judge.judge(Twin.play(WorkloadFile.parse(workload), Set.of()), JudgeRules.MENDED)
+                .violations())
+        .isEmpty();
   }
 }

@@ -1,19 +1,19 @@
 package dev.allot.sim.stories;
 
-import dev.allot.testkit.World;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.allot.api.TaskRequest;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.TaskRequest;
+import dev.allot.testkit.World;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How far a lane's shards show in the order of its starts. */
 class LaneOrderStoriesTest {

@@ -1,7 +1,5 @@
 package dev.allot.workload.judge;
 
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
 import dev.allot.workload.dues.JudgeRules;
 import dev.allot.workload.dues.Layout;
 import dev.allot.workload.format.Span;
@@ -15,6 +13,8 @@ import dev.allot.workload.report.LaneShare;
 import dev.allot.workload.report.Report;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -129,7 +129,10 @@ class FairnessTest {
     Scene scene = new Scene("", busy, busy).backlog(0, 0, END).backlog(1, 0, END);
     scene.runs(0, HALF, 0, END, 10).run(1, HALF, 0, END);
 
-    assertThat(scene.broken()).singleElement().asString().endsWith("crediting tasks as they finish");
+    assertThat(scene.broken())
+        .singleElement()
+        .asString()
+        .endsWith("crediting tasks as they finish");
   }
 
   @Test
