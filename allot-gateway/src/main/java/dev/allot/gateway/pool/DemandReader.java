@@ -70,7 +70,7 @@ public final class DemandReader {
     }
     Map<Shape, LaneDemand.Running> running = new TreeMap<>(SHAPE_ORDER);
     parts.stream()
-        .flatMap(part -> Stream.ofNullable(part.running()).flatMap(List::stream))
+        .flatMap(part -> part.running() == null ? Stream.empty() : part.running().stream())
         .forEach(runs -> running.merge(normalized(runs.shape()), runs, LaneDemand.Running::plus));
     parts.removeIf(part -> view.poolConfig().pauses(part.lane()));
 
