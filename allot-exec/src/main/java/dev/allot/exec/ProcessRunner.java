@@ -284,6 +284,12 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     return supply != null && supply.reachable();
   }
 
+  @Override
+  public boolean outputAwaitsFileStore() {
+    FileSupply supply = files;
+    return supply != null && supply.outputWaits();
+  }
+
   public void useImages(PeerImages supply) {
     images = supply;
     var _ =

@@ -290,6 +290,11 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
+  public boolean outputWaits() {
+    return copies.anyWait();
+  }
+
+  @Override
   public boolean owesOutput() {
     return copies.holdsExit();
   }

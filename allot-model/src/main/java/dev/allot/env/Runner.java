@@ -58,6 +58,11 @@ public interface Runner {
     return true;
   }
 
+  /** Whether it has copies of output that it has yet to put there. */
+  default boolean outputAwaitsFileStore() {
+    return false;
+  }
+
   default boolean runsImages() {
     return true;
   }

@@ -117,6 +117,7 @@ public final class HostAccounts {
   }
 
   private void check() {
+    fileStoreWanted |= !runner.reachesFileStore() && runner.outputAwaitsFileStore();
     Member self = router.view().member(context.self());
     if (checking
         || (known.isEmpty() && !fileStoreWanted && !imagesWanted)

@@ -22,6 +22,12 @@ public final class Commands {
   /** Whether a command that collects files must wait for the store once it has ended. */
   public boolean storeHangs;
 
+  /** Whether the peer knows that it cannot reach the file store. */
+  public boolean storeAway;
+
+  /** Whether it has copies of output to make. */
+  public boolean owesOutput;
+
   /** Why a task that takes a job's files is declined, if it is. */
   public @Nullable String inputsLacking;
 

@@ -165,6 +165,16 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
+  public boolean reachesFileStore() {
+    return !commands.storeAway;
+  }
+
+  @Override
+  public boolean outputAwaitsFileStore() {
+    return commands.owesOutput;
+  }
+
+  @Override
   public boolean canSlow() {
     return commands.slowable;
   }

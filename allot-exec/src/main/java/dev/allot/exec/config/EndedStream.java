@@ -1,5 +1,6 @@
 package dev.allot.exec.config;
 
+import dev.allot.api.Since;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Output;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     whole
  * @param mayRunAgain whether its attempt may give no result
  */
+@Since(7)
 public record EndedStream(
     long laneId,
     String lane,

@@ -46,6 +46,11 @@ public interface FileSupply {
     return List.of();
   }
 
+  /** Whether copies of output wait for the store. Quick, and safe on any thread. */
+  default boolean outputWaits() {
+    return false;
+  }
+
   /** Whether this peer's exit should wait for copies of output. An exit asks again and again. */
   default boolean owesOutput() {
     return false;

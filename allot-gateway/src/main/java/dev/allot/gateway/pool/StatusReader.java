@@ -128,14 +128,14 @@ public final class StatusReader {
         : Stream.empty();
   }
 
-  /** A peer says so only once a task has needed the store there. */
+  /** A peer says so only once a task or its output has needed the store there. */
   private static Stream<String> fileStoreOutage(View view) {
     List<Member> cutOff = view.members().stream().filter(Member::lacksFileStore).toList();
     return cutOff.stream()
         .limit(1)
         .map(
             first ->
-                "The file store is out of reach of %d of %d peers, so tasks with files cannot run there. Check the --file-store and the log of %s (%s)."
+                "The file store is out of reach of %d of %d peers, so tasks with files cannot run there, and long output stays on those peers. Check the --file-store and the log of %s (%s)."
                     .formatted(
                         cutOff.size(), view.members().size(), first.host(), first.address()));
   }
