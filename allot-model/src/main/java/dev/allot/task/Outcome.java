@@ -35,6 +35,9 @@ public record Outcome(
     @Since(7) @Nullable LongOutput longOutput,
     @Since(7) @Nullable LongOutput longErrors) {
 
+  /** Begins the reason of a launch that was declined for that. Peers store it, so it must stay. */
+  public static final String STORE_AWAY = "the file store is out of reach";
+
   private static final int CANNOT_RUN = 126;
 
   /**

@@ -25,6 +25,9 @@ public final class Commands {
   /** Whether the peer knows that it cannot reach the file store. */
   public boolean storeAway;
 
+  /** Whether the next launch that needs the file store is the first to find it away. */
+  public boolean storeFailsNextLaunch;
+
   /** Whether it has copies of output to make. */
   public boolean owesOutput;
 

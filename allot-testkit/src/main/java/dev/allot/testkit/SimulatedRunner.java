@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.task.Outcome;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output.Stream;
 import dev.allot.api.OutputQuery;
@@ -109,6 +110,11 @@ final class SimulatedRunner implements Runner {
         refused
             ? "no such account"
             : files == null || files.inputs().isEmpty() ? null : commands.inputsLacking;
+    if (launch.process().needsFileStore() && (commands.storeAway || commands.storeFailsNextLaunch)) {
+      commands.storeFailsNextLaunch = false;
+      commands.storeAway = true;
+      lack = Outcome.STORE_AWAY;
+    }
     if (lack != null || commands.evicting) {
       Exit fault =
           Exit.ofPeerFault(requireNonNullElse(lack, "its peer ran out of memory"), lack == null);

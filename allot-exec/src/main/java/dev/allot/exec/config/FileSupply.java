@@ -1,5 +1,6 @@
 package dev.allot.exec.config;
 
+import dev.allot.task.Outcome;
 import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.spec.FileSpec;
@@ -97,7 +98,7 @@ public interface FileSupply {
     private static final long serialVersionUID = 1;
 
     public Away(String cause) {
-      super("the file store is out of reach" + (cause.isEmpty() ? "" : ": " + cause));
+      super(Outcome.STORE_AWAY + (cause.isEmpty() ? "" : ": " + cause));
     }
   }
 }

@@ -40,6 +40,9 @@ public final class Retries {
   /** A task that no other peer has taken for this long may go back. */
   private static final long ELSEWHERE_MS = 10_000;
 
+  /** A peer that loses the store again and again would use up a task's launches. */
+  private static final int OUTAGES_EXCUSED = 3;
+
   /** It doubles twice with each attempt. Its job's end cuts it short, so it may be long. */
   private static final long FIRST_EARLY_PAUSE_MS = 15_000;
 
@@ -150,7 +153,23 @@ public final class Retries {
         && justPreempted(waiting.ends()) == null
         && !justInterrupted(waiting.ends())
         && !cameTooEarly(waiting.ends())
-        && Math.abs(nowMs - waiting.grantedAtMs()) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
+        && !metAnOutage(waiting)
+        && Math.abs(nowMs - lastBeganAtMs(waiting)) < pauseMs(waiting.failures()) + ELSEWHERE_MS;
+  }
+
+  /** A grant that is given back is no attempt, or full peers could keep the task away for ever. */
+  private static long lastBeganAtMs(Claim waiting) {
+    List<Attempt> ends = waiting.ends();
+    return ends == null || ends.isEmpty() ? waiting.grantedAtMs() : ends.getLast().startedAtMs();
+  }
+
+  /** A peer itself takes no such task until it reaches the file store again. */
+  private static boolean metAnOutage(Claim waiting) {
+    List<Attempt> ends = waiting.ends();
+    String reason = ends == null || ends.isEmpty() ? null : ends.getLast().reason();
+    return reason != null
+        && reason.startsWith(Outcome.STORE_AWAY)
+        && waiting.attempts().size() <= OUTAGES_EXCUSED;
   }
 
   private static boolean justInterrupted(@Nullable List<Attempt> ends) {

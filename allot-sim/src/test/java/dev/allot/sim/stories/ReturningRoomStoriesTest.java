@@ -28,7 +28,7 @@ class ReturningRoomStoriesTest {
     "0, 200", "0, 1000", "0, 2000", "0, 5000", "1, 1000", "1, 2000", "2, 1000", "2, 2000", "2, 30000"
   })
   void slotsAreFilledOnceTheirPeerReachesTheFileStoreAgain(int peer, long awayMs) {
-    host(peer).storeAway = true;
+    host(peer).storeFailsNextLaunch = true;
     List<String> tasks = stage.submit(24, collecting());
     stage.world.runForMs(awayMs);
 
@@ -38,7 +38,20 @@ class ReturningRoomStoriesTest {
     assertThat(stage.states(tasks)).containsOnly(Task.State.RUNNING);
     assertThat(stage.runs(_ -> true))
         .filteredOn(run -> run.machine().equals(stage.world.machines().get(peer)))
-        .isNotEmpty();
+        .filteredOn(run -> run.toMs() > stage.world.nowMs())
+        .hasSize(8);
+  }
+
+  @Test
+  void fullPeersDoNotKeepATaskFromThePeerThatItShunned() {
+    host(0).setEvicting(true);
+    List<String> tasks = stage.submit(24, collecting());
+    stage.world.runForMs(200);
+
+    host(0).setEvicting(false);
+    stage.world.runForMs(13_000);
+
+    assertThat(stage.states(tasks)).containsOnly(Task.State.RUNNING);
   }
 
   @Test
