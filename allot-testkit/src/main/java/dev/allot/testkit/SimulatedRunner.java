@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.allot.task.Outcome;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output.Stream;
 import dev.allot.api.OutputQuery;
@@ -14,6 +13,7 @@ import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.spec.FileSpec;
+import dev.allot.task.Outcome;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,7 +110,8 @@ final class SimulatedRunner implements Runner {
         refused
             ? "no such account"
             : files == null || files.inputs().isEmpty() ? null : commands.inputsLacking;
-    if (launch.process().needsFileStore() && (commands.storeAway || commands.storeFailsNextLaunch)) {
+    if (launch.process().needsFileStore()
+        && (commands.storeAway || commands.storeFailsNextLaunch)) {
       commands.storeFailsNextLaunch = false;
       commands.storeAway = true;
       lack = Outcome.STORE_AWAY;

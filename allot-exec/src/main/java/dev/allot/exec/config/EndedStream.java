@@ -1,9 +1,9 @@
 package dev.allot.exec.config;
 
-import dev.allot.api.Since;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Output;
+import dev.allot.api.Since;
 import dev.allot.env.Runner;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package dev.allot.exec.config;
 
-import dev.allot.task.Outcome;
 import dev.allot.env.Runner;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.spec.FileSpec;
+import dev.allot.task.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -20,12 +20,23 @@ class ReturningRoomStoriesTest {
   }
 
   private static TaskRequest collecting() {
-    return TaskRequest.builder("a").command(List.of("sleep", "600")).collect(List.of("out")).build();
+    return TaskRequest.builder("a")
+        .command(List.of("sleep", "600"))
+        .collect(List.of("out"))
+        .build();
   }
 
   @ParameterizedTest
   @CsvSource({
-    "0, 200", "0, 1000", "0, 2000", "0, 5000", "1, 1000", "1, 2000", "2, 1000", "2, 2000", "2, 30000"
+    "0, 200",
+    "0, 1000",
+    "0, 2000",
+    "0, 5000",
+    "1, 1000",
+    "1, 2000",
+    "2, 1000",
+    "2, 2000",
+    "2, 30000"
   })
   void slotsAreFilledOnceTheirPeerReachesTheFileStoreAgain(int peer, long awayMs) {
     host(peer).storeFailsNextLaunch = true;
