@@ -157,10 +157,15 @@ public final class Meter {
     return Math.round(Math.max(0, thenMs));
   }
 
+  /** It never started, whatever it was taken to have used. Call it before the run is closed. */
+  public void givenBack(long claim) {
+    run(claim).meteredMs = 0L;
+  }
+
   /** Call it before the run is closed. */
   public void ended(Outcome outcome) {
     Run run = run(outcome.claim());
-    run.meteredMs = outcome.kind() == Outcome.Kind.GIVEN_BACK ? 0 : outcome.meteredMs();
+    run.meteredMs = outcome.meteredMs();
     Outcome.Slowing slowing = outcome.slowing();
     long atWorkMs =
         outcome.meteredMs()

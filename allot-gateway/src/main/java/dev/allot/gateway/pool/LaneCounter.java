@@ -1,7 +1,5 @@
 package dev.allot.gateway.pool;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.api.PoolStatus;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
@@ -26,7 +24,7 @@ import java.util.function.Consumer;
  * by gossip alone a status could show less than one that was read before it.
  */
 final class LaneCounter {
-  /** Long enough for a shard to change owners. After that, gossip must do for its lanes. */
+  /** Long enough for a shard to change owners. After that, its lanes are unknown. */
   private static final long TIMEOUT_MS = 1_000;
 
   private final Loop loop;
@@ -44,7 +42,7 @@ final class LaneCounter {
     List<PoolStatus.Lane> within(int slots);
   }
 
-  /** Brings the figures that were heard up to date, and leaves unknown lanes as they are. */
+  /** Brings the figures that were heard up to date, and gives no stale one as known. */
   void recount(List<PoolStatus.Lane> heard, Set<Integer> serving, Consumer<Counted> then) {
     List<Lane> leaves =
         router.view().poolConfig().lanes().leavesWithin("").stream()
@@ -110,14 +108,14 @@ final class LaneCounter {
               && (count.waitingTasks() == 0
                   || (lane.due() != null && running[lanes.size()] >= lane.due()));
       lanes.add(
-          lane.running() == null
-              ? lane
+          lane.running() == null || count == null
+              ? PoolStatus.Lane.unknown(lane.lane())
               : new PoolStatus.Lane(
                   lane.lane(),
                   running[lanes.size()],
-                  count == null ? requireNonNull(lane.waiting()) : count.waitingTasks(),
+                  count.waitingTasks(),
                   lane.due(),
-                  count == null ? requireNonNull(lane.suspended()) : count.suspendedSlots(),
+                  count.suspendedSlots(),
                   lane.slowed(),
                   lane.slowedSinceMs(),
                   lane.slowedFor(),

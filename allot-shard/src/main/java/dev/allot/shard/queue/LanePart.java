@@ -126,6 +126,7 @@ public final class LanePart {
   public void ended(TaskQueue queue, Claim claim, Outcome outcome, long nowMs) {
     PeerId worker = requireNonNull(claim.worker());
     if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
+      meter.givenBack(claim.number());
       refusals.add(new Refusal(worker, shapeOf(queue), outcome.obstacle()));
       if (outcome.cause() == Outcome.Cause.FAILS_HERE) {
         queue.failingPeers().warned(worker, nowMs);

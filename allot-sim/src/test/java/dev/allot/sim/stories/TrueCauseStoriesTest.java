@@ -88,6 +88,15 @@ class TrueCauseStoriesTest {
     assertThat(usage.lanes()).flatMap(Usage.Lane::lostMs).containsOnly(0L);
   }
 
+  @Test
+  void aBacklogThatCannotBeCountedIsUnknownAndNeverStale() {
+    stage.submit(50, sleep("a", 600_000));
+    stage.pool.host(1).machine().crash();
+    stage.pool.host(2).machine().crash();
+
+    assertThat(statusOfA().waiting()).isNull();
+  }
+
   private PoolStatus.Lane statusOfA() {
     return stage.<PoolStatus>call(PoolApi::status).lanes().getFirst();
   }
