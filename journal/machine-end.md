@@ -15,4 +15,6 @@ The task may get its signal first, so an end waits for the witness: for 1 s if i
 | Wait longer for tasks that catch SIGTERM | Every Go and Java program does, and a shell that ignores a child's death does not. |
 | A BPF program on `signal_deliver` | Not tried. It could tell exactly that a task had a signal from outside, with no wait, but needs root and a hook in every signal of the host. It is the next step if the wait proves too short. |
 
+**Measured, once each.** Seven real workers were signalled in five orders of tasks, helpers and peer, with SIGTERM, SIGHUP or SIGKILL. On 0.8.0, 6 of their 14 tasks ran again and finished, and now all do. Where a task that exits with 0 came first of all, the other signals followed with no gap.
+
 `allot up` keeps its scopes, as it needs the peer's pid and streams, and a scope has no main process that could be signalled alone. No systemd was at hand: the signals were sent by scripts and by `MachineEndTest`.

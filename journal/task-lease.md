@@ -15,9 +15,13 @@
 
 **Measured, once each,** on real peers with the same appending task.
 
-| SIGSTOP for | What happened |
-| --- | --- |
-| 25 s | Its last line came at 8.1 s, and the next attempt began at 16.1 s. It wrote nothing after the peer woke. |
-| 12 s | It stood still for 4.5 s from 8.7 s, and went on. It was charged 15.1 s for 15 s of work, and met a limit of 17 s. |
+| Build and host, with SIGSTOP for 25 s | Its last line | The next attempt began | Stale lines |
+| --- | --- | --- | --- |
+| 0.8.0 | 24.9 s | 15.6 s | 93 |
+| The lease, with the freezer of v2 | 8.6 s | 16.0 s | 0 |
+| With only the freezer of v1 | 8.9 s | 15.8 s | 0 |
+| With read-only cgroups | 11.9 s | 17.2 s | 0 |
+
+With SIGSTOP for 12 s, it stood still for 4.4 s and went on. It was charged 30.3 s for 30 s of work, and met a limit of 33 s. The first form of this script held on 0.8.0 too, as its task ended before the next attempt began.
 
 In the simulator, commands stand still at the lease's end, and `RunCheck` fails any start while another attempt of the task can act. Sleeps have no effects, and need no lease.

@@ -6,6 +6,8 @@
 
 By that alone, a runaway that is always slowed would never end. So once the old estimate reaches the limit, the task is in overtime, and its worker treats it as guaranteed. It yields only to tasks that were guaranteed before it, and runs what is left at full speed. A runaway thus usually costs under twice its limit. If the older tasks never end, it is stopped at ten times its limit's slot-time, with a reason that says so.
 
+**Measured, once each,** on four cores. Ranks that took 7 s alone, slowed to half speed by tasks that never end, now finish in 58 s. They pay 4.8 times as much, which is about three limits, so ranks with a much shorter step would meet the last bound. A runaway of four slots with a limit of 8 s, beside a backlog of 2 s tasks, was ended after 23 s, and paid 63 slot-seconds where it would have paid 32.
+
 Three wishes cannot all be met: never to fail such a task, never to let it go on for ever, and never to harm a lender. The last bound gives up a little of the first, and overtime a little of the third.
 
 | Option, none of them built | Why not |
