@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import unittest
 from collections.abc import Callable
 from pathlib import Path
 from tempfile import TemporaryDirectory
