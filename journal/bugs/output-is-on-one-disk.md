@@ -12,7 +12,7 @@ A model tester broke the first version twice. A copy that did not fit made its p
 
 **Cost.** A task that prints over 4 KiB waits for one write to the store, for at most a second. If over four copies are under way, it does not wait. The store may hold 1 GiB more for each lane, by default, or that much for each peer that prints it within one minute.
 
-**Still open.** Output is on one disk in a pool with no store, beyond that room, and until a late copy is made. A peer that restarts during an outage forgets the copies that it owes (recheck-keep-7), for which no fix was tried. `test_output_from_an_outage_outlasts_its_peer` is expected to fail. Copying it between peers would be a new feature.
+**Later.** A result now [says where its output is](../where-output-is.md), and owed copies outlast a restart (recheck-keep-7). That entry replaces the waits and bounds given here, and the tests of copies are now in `StoredOutputTest`.
 
 **Tests.** `test_output_outlasts_its_peer`, on real peers, failed before. `FileStoreTest.aStablePeersOutputIsBoundedAndTakesNoRoomFromFiles` holds the bound.
 

@@ -1,0 +1,13 @@
+# A command that reopens its output file empties it (others-5)
+
+**Found by.** A model tester.
+
+**How it shows.** With `--stdout` or `--stderr`, `echo note >/dev/stderr` erases the earlier lines and leaves NUL bytes. The task succeeds.
+
+**Cause.** The task has the file itself, so opening it by name truncates it.
+
+**Still open.** No fix was built. `O_APPEND` would end only the NUL bytes. The task needs a pipe, which the peer or the cell's first process empties into a file that the task's account has opened. That must keep the file's fence, go on while the peer is stalled, and fail the task if a write fails.
+
+## Closed streams of a client
+
+With its input closed, `allot submit` warned of piped input, as the next file to be opened took that place. The launcher now fills closed streams first. Writes to a closed output still fail (`test_closed_streams.py`).
