@@ -22,6 +22,15 @@ final class FairOrder {
   /** A lane of plain tasks that is within this part of its due waits for tasks to end. */
   private static final double PATIENCE = 0.05;
 
+  /** One that has had its due waits this long for offers, before it slows others. */
+  private static final long OFFERS_AWAITED_MS = 1_500;
+
+  /** It does so only if at least this many slots change hands between two rounds of gossip. */
+  private static final double MANY_OFFERS = 20;
+
+  /** A lane that is further behind the others is not short by chance. */
+  private static final double CHANCE_LAG_MS = 2_000;
+
   /**
    * An overserved lane takes every slot that others leave for a moment, as their tasks end. So they
    * may hold this part more than they can pay for beside it.
@@ -50,6 +59,12 @@ final class FairOrder {
 
   /** There may be no peer on which a wide task would not stay slowed. */
   private static final long BETTER_PEER_AWAITED_MS = 60_000;
+
+  /** Tasks of which none has ended are taken to be this long. */
+  private static final double UNKNOWN_LENGTH_MS = 200_000;
+
+  /** Lag must be able to reach half of this. */
+  private static final double MOST_OVERSHOOT_MS = 400_000;
 
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
@@ -81,6 +96,7 @@ final class FairOrder {
 
   private long demand;
   private long wokeAtMs;
+  private long patientUntilMs;
 
   /** What it would be due if it asked for everything. */
   private double entitlement;
@@ -225,6 +241,9 @@ final class FairOrder {
 
   /** Call it once in each tick, after {@link #count}. */
   void tick() {
+    if (!account.modest && !shortOfOthers()) {
+      patientUntilMs = loop.nowMs() + OFFERS_AWAITED_MS;
+    }
     boolean holdsFast =
         tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
             || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
@@ -303,7 +322,7 @@ final class FairOrder {
       // A due of whole tasks leaves no room in which to make up for a wait.
       boolean repays = queue.brief() && halfwayFill(queue.width()) < 1;
       return fitsInDue(queue)
-          || (account.behindMs() > 0
+          || (account.behindMs() > overshootMs(queue) / 2
               && (room > NEARLY * Math.min(1, account.due) || repays));
     }
     if (account.behindMs() < -LaneAccount.BOUND_MS - 1) {
@@ -311,6 +330,19 @@ final class FairOrder {
     }
     // A long task would outlast the lag that it was started for.
     return (room > 0 || queue.brief()) && halfwayFill(queue.width()) < 1;
+  }
+
+  /**
+   * How far ahead one more task on scarce peers would put a lane that has some. It must be half as
+   * far behind, or long tasks would take every turn from short ones.
+   */
+  private double overshootMs(ShapeQueue queue) {
+    if (queue.slowable || tally.claimed == 0 || !queue.fit.scarce()) {
+      return 0;
+    }
+    double over = Math.clamp(tally.served + queue.width() - account.due, 0, queue.width());
+    double lengthMs = queue.usualMs == 0 ? UNKNOWN_LENGTH_MS : (double) queue.usualMs;
+    return Math.min(MOST_OVERSHOOT_MS, lengthMs * over / Math.max(account.due, NEARLY));
   }
 
   private boolean fitsInDue(ShapeQueue queue) {
@@ -401,7 +433,7 @@ final class FairOrder {
 
   /** If not, it starts only in free slots, and beside overserved lanes. */
   boolean maySlowAny(ShapeQueue queue) {
-    return owed(queue) && (modest(queue) || !queue.fluid() || shortOfOthers());
+    return owed(queue) && (modest(queue) || !queue.fluid() || (shortOfOthers() && !awaitsOffers()));
   }
 
   /** What a small lane has too much is too little for any other to count as short. */
@@ -412,11 +444,20 @@ final class FairOrder {
         && halfwayFill(1) < 1 + CURBS_BEYOND;
   }
 
+  /** A lane that is short by chance alone is soon made up by the ends of others' tasks. */
+  private boolean awaitsOffers() {
+    return pool.slotsMeanwhile() >= MANY_OFFERS
+        && loop.nowMs() < patientUntilMs
+        && account.beyondMs(pool.commonLagMs()) < CHANCE_LAG_MS
+        && account.due - account.used() <= Math.sqrt(account.due);
+  }
+
   /** Lag that all lanes have is left out, or each would slow the others without end. */
   private boolean shortOfOthers() {
+    boolean isTheMean = 2 * account.due > pool.ring().slots() && pool.anyFarAhead();
     double fill =
         account.fill(
-            Math.min(1, account.due) / 2, account.beyondMs(pool.commonLagMs()));
+            Math.min(1, account.due) / 2, account.beyondMs(isTheMean ? 0 : pool.commonLagMs()));
     return fill < (pool.anyFarAhead() ? 1 : 1 - PATIENCE);
   }
 
@@ -429,6 +470,7 @@ final class FairOrder {
     if (!owed) {
       // Loans go first to tasks that will give them back.
       fill += queue.slowable || queue.brief() ? 0 : MOST_FILL / 2;
+      fill += overshootMs(queue) / LaneAccount.REPAID_MS;
     }
     // Whole tasks leave room unused, so all the lanes that take turns can pass their bounds.
     if (!owed || comesWhole(queue)) {
