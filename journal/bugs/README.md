@@ -45,7 +45,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
-| others-5 | [A command that reopens its output file empties it.](reopened-output-file-is-emptied.md) | None has been written yet. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |

@@ -6,7 +6,7 @@
 
 **Cause.** The task has the file itself, so opening it by name truncates it.
 
-**Still open.** No fix was built. `O_APPEND` would end only the NUL bytes. The task needs a pipe, which the peer or the cell's first process empties into a file that the task's account has opened. That must keep the file's fence, go on while the peer is stalled, and fail the task if a write fails.
+**Mended** by [a pipe and a process that copies it](../output-files-behind-a-pipe.md).
 
 ## Closed streams of a client
 

@@ -59,6 +59,15 @@ public final class CellProcesses {
     return first.isAlive() ? ProcessTree.descendants(first.pid()) : List.of();
   }
 
+  /** Those children of the first process that have these numbers in the cell. */
+  public Set<Long> childrenKnownAs(List<Long> pidsInCell) {
+    return pidsInCell.isEmpty()
+        ? Set.of()
+        : ProcessTree.children(first.pid()).stream()
+            .filter(pid -> pidsInCell.stream().anyMatch(own -> ProcessTree.knowsItselfAs(pid, own)))
+            .collect(Collectors.toSet());
+  }
+
   /** Returns false if the task has no process yet. */
   public boolean signal(int signal) {
     List<Long> all = list();
@@ -194,9 +203,10 @@ public final class CellProcesses {
   }
 
   /** Under the freezer, none can fork, or take another's death for the end of its input. */
-  public void kill() throws IOException {
+  public void killAllBut(List<Long> pidsInCell) throws IOException {
     groups.setFrozen(true);
-    var _ = signal(Linux.SIGKILL);
+    Set<Long> spared = childrenKnownAs(pidsInCell);
+    list().forEach(pid -> Kernel.signal(pid, spared.contains(pid) ? Linux.SIGCONT : Linux.SIGKILL));
     groups.setFrozen(false);
     release();
   }

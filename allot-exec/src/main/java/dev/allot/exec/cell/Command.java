@@ -53,6 +53,7 @@ public final class Command {
   private final List<Step> steps = new ArrayList<>();
   private final List<CallList.Call> fences = new ArrayList<>();
   private final List<Candidate> candidates = new ArrayList<>();
+  private @Nullable OutputRelays relays;
 
   public Command(
       Runner.Launch launch,
@@ -159,9 +160,17 @@ public final class Command {
     BiConsumer<CallList.Call, String> needed = neededOr(failed);
     needed.accept(
         list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
-    var outputs = new OutputFiles(launch, list, needed);
-    outputs.addCalls(folder);
-    fences.addAll(outputs.fences);
+    if (process.stdout() != null || process.stderr() != null) {
+      var outputs = new OutputFiles(launch, list, needed);
+      outputs.addCalls(folder);
+      fences.addAll(outputs.fences);
+      relays = outputs.relays;
+    }
+  }
+
+  /** Null unless it has output files. */
+  @Nullable OutputRelays relays() {
+    return relays;
   }
 
   /**

@@ -143,7 +143,7 @@ public final class ForkServer {
       connection.pass(streams);
     } catch (IOException _) {
       // It has shut its connection or never reads it, which must not count against the peer.
-      processes.kill();
+      processes.killAllBut(List.of());
     }
   }
 

@@ -18,11 +18,16 @@ final class OutputFiles {
   private static final int O_EXCL = 0x80;
   private static final int O_APPEND = 0x400;
   private static final int RENAME_NOREPLACE = 1;
+  private static final int MFD_CLOEXEC = 1;
+  static final int AT_EMPTY_PATH = 0x1000;
   private static final int WRITING = Linux.O_WRONLY | Linux.O_NOCTTY | Linux.O_CLOEXEC;
 
   private static final int STATX_TYPE_AND_MODE = 3;
   private static final int STATX_BYTES = 256;
+  private static final int STATX_INO = 0x100;
   private static final int MODE_OFFSET = 28;
+  private static final int INODE_OFFSET = 32;
+  private static final int DEVICE_OFFSET = 136;
 
   /**
    * A proxy compares only whole words. The one that ends with the mode is negative for a regular
@@ -35,6 +40,8 @@ final class OutputFiles {
   private final CallList list;
   private final BiConsumer<CallList.Call, String> needed;
 
+  final OutputRelays relays;
+
   /** The calls that fail if a later attempt has begun. */
   final List<CallList.Call> fences = new ArrayList<>();
 
@@ -46,6 +53,7 @@ final class OutputFiles {
     process = launch.process();
     this.list = list;
     this.needed = needed;
+    relays = new OutputRelays(process, list, needed);
   }
 
   /** The process must be in its working folder, which has this name. */
@@ -63,14 +71,36 @@ final class OutputFiles {
     if (stdout != null) {
       redirect(1, folder, stdout, Output.Stream.STDOUT);
     }
-    if (oneName) {
-      list.call(Syscall.DUP3, 1, 2);
-    } else if (stderr != null) {
+    CallList.Label oneFile = new CallList.Label();
+    CallList.Label done = new CallList.Label();
+    if (stderr != null && !oneName) {
       redirect(2, folder, stderr, Output.Stream.STDERR);
-      if (stdout != null && !process.appends()) {
-        shareIfOneFile();
+      if (stdout != null) {
+        ifOneFile(oneFile);
       }
+      relays.interpose(2, Command.absolute(folder, stderr));
     }
+    if (stdout != null && !oneName) {
+      relays.interpose(1, Command.absolute(folder, stdout));
+      list.call(Syscall.GETPID).then(done);
+    }
+    if (stdout != null && stderr != null) {
+      // One pipe keeps the two streams in order.
+      list.mark(oneFile);
+      relays.interpose(1, Command.absolute(folder, stdout));
+      list.call(Syscall.DUP3, 1, 2);
+    }
+    list.mark(done);
+  }
+
+  /** Goes on only for a regular file, and gives the address of its status. */
+  static int unlessRegular(CallList list, int folder, int path, int flags, CallList.Label next) {
+    int status = list.words(new long[STATX_BYTES / Long.BYTES]);
+    list.call(Syscall.STATX, folder, path, flags, STATX_TYPE_AND_MODE, status)
+        .comparedWith(status + TYPE_WORD_OFFSET)
+        .ifLess(next)
+        .ifEqual(next);
+    return status;
   }
 
   /**
@@ -111,7 +141,6 @@ final class OutputFiles {
   private void keep(String folder, String file, String keptFile, CallList.Label done) {
     int path = list.text(file);
     int kept = list.text(keptFile);
-    int status = list.words(new long[STATX_BYTES / Long.BYTES]);
     CallList.Label exists = new CallList.Label();
     CallList.Label moved = new CallList.Label();
     CallList.Label copy = new CallList.Label();
@@ -119,10 +148,7 @@ final class OutputFiles {
     ifExists(path, exists);
     list.open(path, WRITING | Linux.O_CREAT);
     list.mark(exists);
-    list.call(Syscall.STATX, Linux.AT_FDCWD, path, 0, STATX_TYPE_AND_MODE, status)
-        .comparedWith(status + TYPE_WORD_OFFSET)
-        .ifLess(done)
-        .ifEqual(done);
+    int status = unlessRegular(list, Linux.AT_FDCWD, path, 0, done);
     if (process.appends()) {
       close(list.open(kept, WRITING | Linux.O_CREAT | O_EXCL));
       list.mark(done);
@@ -189,8 +215,8 @@ final class OutputFiles {
    */
   private void redirect(int descriptor, String folder, String file, Output.Stream stream) {
     String purpose = "write " + Command.absolute(folder, file);
-    int flags = WRITING | Linux.O_CREAT | (process.appends() ? O_APPEND : 0);
-    CallList.Call open = need(list.open(list.text(file), flags), purpose);
+    CallList.Call open =
+        need(list.open(list.text(file), WRITING | Linux.O_CREAT | O_APPEND), purpose);
     list.call(Syscall.DUP3, 0, descriptor).argumentFrom(0, open.result()).require("dup3");
     if (!process.appends()) {
       failIfOvertaken(folder, file, stream);
@@ -205,21 +231,26 @@ final class OutputFiles {
   }
 
   /**
-   * Two names may lead to one file, in which each stream would overwrite the other. A proxy cannot
-   * compare inodes, but it can see whether the second file grows with the first.
+   * Two names may lead to one file. A proxy can compare only a call's result, and a seek gives back
+   * its argument.
    */
-  private void shareIfOneFile() {
+  private void ifOneFile(CallList.Label next) {
     CallList.Label differ = new CallList.Label();
-    CallList.Label done = new CallList.Label();
-    list.call(Syscall.FTRUNCATE, 1, 1).ifLess(done);
-    list.call(Syscall.LSEEK, 2, 0, SEEK_END)
-        .comparedWith(list.words(1))
-        .ifLess(differ)
-        .ifGreater(differ);
-    list.call(Syscall.DUP3, 1, 2);
+    int first = list.words(new long[STATX_BYTES / Long.BYTES]);
+    int second = list.words(new long[STATX_BYTES / Long.BYTES]);
+    list.call(Syscall.STATX, 1, list.text(""), AT_EMPTY_PATH, STATX_INO, first).ifLess(differ);
+    list.call(Syscall.STATX, 2, list.text(""), AT_EMPTY_PATH, STATX_INO, second).ifLess(differ);
+    CallList.Call scratch = list.call(Syscall.MEMFD_CREATE, list.text(""), MFD_CLOEXEC);
+    for (int offset : List.of(INODE_OFFSET, DEVICE_OFFSET)) {
+      list.call(Syscall.LSEEK)
+          .argumentFrom(0, scratch.result())
+          .argumentFrom(1, first + offset)
+          .comparedWith(second + offset)
+          .ifLess(differ)
+          .ifGreater(differ);
+    }
+    close(scratch).then(next);
     list.mark(differ);
-    list.call(Syscall.FTRUNCATE, 1, 0);
-    list.mark(done);
   }
 
   private CallList.Call need(CallList.Call call, String purpose) {

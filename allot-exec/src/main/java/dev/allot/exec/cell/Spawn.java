@@ -10,6 +10,7 @@ import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.output.SpillFile;
 import java.io.IOException;
 import java.util.List;
@@ -80,6 +81,7 @@ public final class Spawn {
   private int code = KILLED;
   private int mainSignal;
   private long mainPidInCell;
+  private List<Long> relayPidsInCell = List.of();
   private boolean mainEnded;
   private int othersKilled;
   private boolean cellEmpty;
@@ -336,6 +338,8 @@ public final class Spawn {
       return true;
     }
     mainPidInCell = server != null && resumes ? server.pidInCell() : reply.at(mainPid);
+    OutputRelays relays = command.relays();
+    relayPidsInCell = relays == null ? List.of() : relays.pidsIn(reply);
     pipeFull = !reported && reply.at(fullSince) != 0;
     spilled = reply.at(spilledAt) != 0;
     // A process that ended before its launch had no life.
@@ -448,6 +452,17 @@ public final class Spawn {
   /** As the cell knows it, or 0 if it has ended. */
   public long livingMainPid() {
     return mainEnded ? 0 : mainPidInCell;
+  }
+
+  /** Of the processes that write its output files, as the cell knows them. */
+  public List<Long> relayPids() {
+    return relayPidsInCell;
+  }
+
+  /** Why an output file lacks some of what the task wrote, or null. */
+  public @Nullable String outputFailure(RunOutput output) {
+    OutputRelays relays = command.relays();
+    return relays == null ? null : relays.failureIn(output);
   }
 
   public boolean mainEnded() {

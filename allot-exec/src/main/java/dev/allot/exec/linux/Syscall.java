@@ -9,6 +9,7 @@ public enum Syscall {
   CLONE(56, 220),
   CLONE3(435, 435),
   CLOSE(3, 57),
+  CLOSE_RANGE(436, 436),
   DUP3(292, 24),
   EVENTFD2(290, 19),
   EXECVE(59, 221),

@@ -554,6 +554,7 @@ public final class CommandRun implements Runner.Run {
       @Nullable CannotRun unstored) {
     boolean told = desired.killWanted() || seen.terminated();
     CannotRun refusal = spawn.refusal();
+    String unwritten = spawn.outputFailure(output);
     int code = seen.code();
     String reason = null;
     if (breach != null) {
@@ -562,6 +563,11 @@ public final class CommandRun implements Runner.Run {
     } else if (refusal != null) {
       code = refusal.code();
       reason = refusal.getMessage();
+    } else if (unwritten != null) {
+      code = code == 0 ? CannotRun.CODE : code;
+      reason = unwritten;
+    } else if (!told && spawn.mainEnded() && !seen.lostCell() && seen.outputUnwritten()) {
+      reason = "its output had not reached its file two minutes after its end";
     } else if (unstored != null && code == 0) {
       code = unstored.code();
       reason = unstored.getMessage();

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,8 @@ final class Supervision {
   private static final long FREEZE_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long READER_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  private static final long RELAY_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private static final Path NO_INPUT = Path.of("/dev/null");
 
@@ -111,7 +114,12 @@ final class Supervision {
   /** Whether its main process ended, and others were killed that it did not mean to lose. */
   boolean cutShort() {
     boolean lostSome = !spawn.cellEmpty() || (killing && spawn.othersKilled() > killedEarlier);
-    return spawn.mainEnded() && !grace.waived() && lostSome;
+    return spawn.mainEnded() && ((!grace.waived() && lostSome) || outputUnwritten());
+  }
+
+  /** Whether it was given up while its output may still have been on the way to its files. */
+  boolean outputUnwritten() {
+    return !spawn.cellEmpty() && !spawn.relayPids().isEmpty();
   }
 
   /** The main process's, unless that would call unfinished work a success. */
@@ -280,7 +288,8 @@ final class Supervision {
     long leftNanos = grace.advance(stoodStill, lostNanos);
     // An unread reply may tell that they have ended, or have been waiting for the peer.
     if (leftNanos <= 0 && Descriptor.poll(0, cell.first().connection()) == 0) {
-      grace.expire(cell.processes().list());
+      Set<Long> relays = cell.processes().childrenKnownAs(spawn.relayPids());
+      grace.expire(cell.processes().list().stream().filter(pid -> !relays.contains(pid)).toList());
     }
     return Math.max(leftNanos, RETRY_NANOS);
   }
@@ -288,15 +297,19 @@ final class Supervision {
   /** Repeats, as a process may be born after the kill. Returns how long to wait. */
   private long kill() throws IOException {
     long now = System.nanoTime();
+    // What the task has written must still reach its files, unless the whole run is to stop.
+    List<Long> spared = desired.killWanted() ? List.of() : spawn.relayPids();
+    long patienceNanos = spared.isEmpty() ? KILL_PATIENCE_NANOS : RELAY_PATIENCE_NANOS;
     if (!killing) {
       killing = true;
       killedEarlier = spawn.othersKilled();
-      giveUpAtNanos = now + KILL_PATIENCE_NANOS;
+      giveUpAtNanos = now + patienceNanos;
       killAtNanos = now;
       cpu.hurry();
     }
+    giveUpAtNanos = now + Math.min(giveUpAtNanos - now, patienceNanos);
     if (now - killAtNanos >= 0) {
-      cell.processes().kill();
+      cell.processes().killAllBut(spared);
       frozen = false;
       killAtNanos = System.nanoTime() + KILL_PERIOD_NANOS;
     }

@@ -2,6 +2,7 @@ package dev.allot.exec.cell;
 
 import static dev.allot.exec.TestRunner.assertEnded;
 import static dev.allot.exec.TestRunner.await;
+import static dev.allot.exec.TestRunner.onHost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No attempt destroys what an earlier one wrote to the task's files. */
 class OutputFilesTest extends RunnerCase {
@@ -62,6 +65,59 @@ class OutputFilesTest extends RunnerCase {
     assertEnded(stale.exit().join(), 0, "");
     assertThat(shared.resolve("out")).hasContent("2");
     assertThat(kept(1, "stdout")).hasContent("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"out", "link", "err"})
+  void aStreamThatIsOpenedAgainByNameErasesNothing(String stderr) throws IOException {
+    Files.createSymbolicLink(shared.resolve("link"), Path.of("out"));
+    String script =
+        "echo 1; echo 2 >&2; echo 3 >/dev/stdout; echo 4 >/dev/stderr; echo 5 >/proc/self/fd/1;"
+            + " echo 6 | tee /dev/fd/2 >/dev/null; echo 7";
+    task.command(TestRunner.shell("a", script).command()).stderr(stderr);
+
+    assertEnded(run(1), 0, "");
+
+    if (stderr.equals("err")) {
+      assertThat(shared.resolve("out")).hasContent("1\n3\n5\n7");
+      assertThat(shared.resolve("err")).hasContent("2\n4\n6");
+    } else {
+      assertThat(shared.resolve("out")).hasContent("1\n2\n3\n4\n5\n6\n7");
+    }
+  }
+
+  @Test
+  void aCommandThatWaitsForAllItsChildrenEnds() {
+    task.command(List.of("perl", "-e", "1 while wait > 0; print 'done'"));
+
+    assertEnded(run(1), 0, "");
+    assertThat(shared.resolve("out")).hasContent("done");
+  }
+
+  @Test
+  void outputThatIsStillOnItsWayOutlastsTheKillOfLeftovers() {
+    String stopWriter =
+        "for p in $(cat /proc/$PPID/task/$PPID/children); do [ $p = $$ ] || kill -STOP $p; done";
+    String script = stopWriter + "; sleep 300 & echo last";
+    task.command(TestRunner.shell("a", script).command()).killLeftovers(true);
+
+    assertEnded(run(1), 0, "");
+    assertThat(shared.resolve("out")).hasContent("last");
+  }
+
+  @Test
+  void aTaskWhoseOutputDoesNotFitOnItsDiskFailsThoughItSawNoError() throws IOException {
+    assumeTrue(onHost("mount -t tmpfs -o size=4k,mode=777 tiny $1", shared).isEmpty(), "no mounts");
+    try {
+      task.command(TestRunner.shell("a", "head -c 8000 /dev/zero; true").command());
+
+      Runner.Exit exit = run(1);
+
+      assertThat(exit.code()).isNotZero();
+      assertThat(exit.reason()).contains("could not write all of its output to " + shared + "/out");
+    } finally {
+      onHost("umount --lazy $1", shared);
+    }
   }
 
   @Test
