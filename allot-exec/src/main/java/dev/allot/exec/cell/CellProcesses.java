@@ -33,6 +33,7 @@ public final class CellProcesses {
 
   private final ProcessHandle first;
   private final CellGroups groups;
+  private final MemoryCount memory = new MemoryCount();
   private KillOrder killOrder = KillOrder.USUAL;
   private long turns;
   private int stirrings;
@@ -221,14 +222,11 @@ public final class CellProcesses {
    * for each process, and the true count takes long, so that is made only if the sample is over.
    */
   public boolean holdsUnlimited(Sample sample, long limitBytes) {
-    return !groups.countsMemory()
-        && sample.memoryBytes() > limitBytes
-        && list().stream().mapToLong(CellProcesses::ownKb).sum() << 10 > limitBytes;
-  }
-
-  private static long ownKb(long pid) {
-    long kb = ProcessTree.proportionalKb(pid);
-    return kb >= 0 ? kb : ProcessTree.status(pid).sum("RssAnon:", "RssShmem:");
+    if (groups.countsMemory() || sample.memoryBytes() <= limitBytes) {
+      memory.forget();
+      return false;
+    }
+    return memory.sureKb(list()) << 10 > limitBytes;
   }
 
   public Sample sample() throws IOException {

@@ -3,6 +3,7 @@ package dev.allot.exec.host;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
+import dev.allot.exec.linux.Kernel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,10 +107,15 @@ public final class ProcessTree {
         : Long.parseUnsignedLong(status, at, status.indexOf('\n', at), 16);
   }
 
-  /** Its part of the memory that it may share with others, or -1 if the peer may not ask. */
-  public static long proportionalKb(long pid) {
-    String rollup = read(Path.of("/proc/" + pid, "smaps_rollup"));
-    return rollup.contains("Pss_Anon:") ? new Counters(rollup).sum("Pss_Anon:", "Pss_Shmem:") : -1;
+  /** Its part of the memory that it may share with others, or 0 if the peer may not ask. */
+  public static long proportionalKb(long pid, Counters status) {
+    Path file = Path.of("/proc/" + pid, "smaps_rollup");
+    String rollup = read(file);
+    if (rollup.isEmpty() && TaskUser.PEER_IS_ROOT) {
+      // Without CAP_SYS_PTRACE, as in Docker, only the process's own account may read it.
+      rollup = Kernel.readingAs(status.sum("Uid:"), status.sum("Gid:"), () -> read(file));
+    }
+    return new Counters(rollup).sum("Pss_Anon:", "Pss_Shmem:");
   }
 
   public static Load load(List<Long> pids) {

@@ -4,6 +4,7 @@ import static dev.allot.exec.linux.Libc.syscall;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /** What the peer asks of the kernel that Java has no word for. */
 public final class Kernel {
@@ -11,6 +12,20 @@ public final class Kernel {
 
   public static int gid() {
     return (int) syscall(Syscall.GETGID);
+  }
+
+  /** Has this thread alone open files as that account meanwhile. */
+  public static <T> T readingAs(long uid, long gid, Supplier<T> reader) {
+    long ownGid = syscall(Syscall.SETFSGID, gid);
+    long ownUid = syscall(Syscall.SETFSUID, uid);
+    try {
+      return reader.get();
+    } finally {
+      syscall(Syscall.SETFSUID, ownUid);
+      syscall(Syscall.SETFSGID, ownGid);
+      // Each change of account clears this, and tools such as jcmd need it.
+      syscall(Syscall.PRCTL, Linux.PR_SET_DUMPABLE, 1);
+    }
   }
 
   /** Signals one process, which may have ended. */

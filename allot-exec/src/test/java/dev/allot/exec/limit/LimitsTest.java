@@ -55,6 +55,25 @@ public class LimitsTest extends RunnerCase {
   }
 
   @Test
+  @Tag("sweep")
+  void withNoCgroupsAChildThatHasYetToExecCountsForNothingAndOtherChildrenAddUp()
+      throws IOException {
+    assumeTrue(Files.exists(Path.of("/usr/bin/python3")));
+    String spawning =
+        """
+        mkfifo pipe; (sleep 2; : >pipe) &
+        exec /usr/bin/python3 -Sc 'import os; x = b"x" * (60 << 20)
+        os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "pipe", 0, 0)])'
+        """;
+    String apart = "exec perl -e 'fork; $x = \"x\"; $x x= 60 << 20; sleep 300'";
+    var means = new TestRunner.Means(isolation(), false);
+    try (var bare = new TestRunner(folder.resolve("pool/bare"), means)) {
+      assertEnded(bare.run(limited("a", 100, spawning)), 0, "");
+      assertThat(bare.run(limited("a", 100, apart)).reason()).contains("lack of memory");
+    }
+  }
+
+  @Test
   void oneThatPassesALimitAfterSigtermWasStillToldToEnd() throws Exception {
     assumeCgroup("memory");
     String greedy = "trap '" + taking(200) + "; exit' TERM; echo up; while :; do sleep 1; done";
