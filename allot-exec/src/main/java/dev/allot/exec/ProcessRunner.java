@@ -226,7 +226,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
             }
             // A report may write to the disk, so it never runs on the thread that says go.
             Executor reporter = listener.isDone() ? Runnable::run : background;
-            var _ = listener.thenAcceptAsync(onExit -> report(exit, onExit), reporter);
+            run.whenJudged(
+                background,
+                () -> {
+                  var _ = listener.thenAcceptAsync(onExit -> report(exit, onExit), reporter);
+                });
           });
       return this;
     }

@@ -332,6 +332,9 @@ public interface Runner {
       return false;
     }
 
+    /** Calls back if it gives up all that it holds well before its exit is told. */
+    default void whenVacated(Runnable onVacated) {}
+
     /** How long in all it waited for the peer: to be started, or to have its output taken. */
     long heldUpMicros();
 

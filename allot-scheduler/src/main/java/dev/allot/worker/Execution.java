@@ -65,6 +65,7 @@ final class Execution implements Tenant {
   private long ceilingMb;
   private long atCeilingSinceMs = -1;
   private boolean paused;
+  private @Nullable Turns turns;
   private boolean inTheWay;
   private @Nullable TaskRun run;
 
@@ -136,15 +137,13 @@ final class Execution implements Tenant {
     return !shape.neverSlowed() && assignment.team().slowable();
   }
 
-  /** A task needs the CPU in its overtime, and to save its work once it has been told to end. */
+  /** A task that has been told to end needs the CPU to save its work. */
   @Override
   public Standing standing() {
-    if (run != null && run.overtime()) {
-      return new Standing(Standing.OWED_IN_FULL, true, standing.modest());
+    if (ending()) {
+      return new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest());
     }
-    return ending()
-        ? new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest())
-        : standing;
+    return turns == null ? standing : turns.standing(standing);
   }
 
   @Override
@@ -237,6 +236,15 @@ final class Execution implements Tenant {
     boolean waits = run != null && ceilingMb < limitMb && run.atCeiling();
     if (waits != atCeilingSinceMs >= 0) {
       atCeilingSinceMs = waits ? context.loop().nowMs() : -1;
+    }
+  }
+
+  void takeTurns() {
+    if (run != null && run.overtime()) {
+      long nowMs = context.loop().nowMs();
+      long givenMs = run.givenMs() / slots();
+      turns = turns == null ? new Turns(nowMs, givenMs) : turns;
+      turns.follow(nowMs, givenMs, standing);
     }
   }
 

@@ -239,6 +239,12 @@ final class TaskRun {
     return Math.max(now.givenMicros(), process == null ? 0 : (double) ownMicros(process));
   }
 
+  void whenVacated(Runnable onVacated) {
+    if (process != null) {
+      process.whenVacated(onVacated);
+    }
+  }
+
   boolean awaitsFileStore() {
     return process != null && process.awaitsFileStore();
   }
@@ -253,7 +259,7 @@ final class TaskRun {
 
   /**
    * Whether it has had its time limit's worth of CPU, but slowing may have made that useless. It
-   * needs full speed for what is left. See journal/time-limits-of-slowed-tasks.md.
+   * needs {@link Turns} at full speed for what is left. See journal/time-limits-of-slowed-tasks.md.
    */
   boolean overtime() {
     return overtime;

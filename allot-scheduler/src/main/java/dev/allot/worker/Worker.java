@@ -262,6 +262,7 @@ public final class Worker {
     reservations.giveBackOverdue();
     List<Execution> all = links.executions();
     all.forEach(Execution::checkCeiling);
+    all.forEach(Execution::takeTurns);
     room.setCeilings();
     pauseOrResume(all);
     if (frozen) {
@@ -312,7 +313,7 @@ public final class Worker {
   /** A task goes on only once the others have made room for it. */
   private void pauseOrResume(List<Execution> executions) {
     for (Execution execution : executions) {
-      if (execution.started() && mustWait(execution) != execution.paused()) {
+      if (execution.started() && mustWait(execution) != execution.paused() && room.has(execution)) {
         execution.setPaused(!execution.paused());
         room.pauseChanged(execution, execution.paused());
       }
@@ -427,6 +428,21 @@ public final class Worker {
                 devices.of(execution),
                 preparations.take(execution.shard, execution.assignment),
                 lease));
+    if (execution.started()) {
+      execution.run().whenVacated(() -> vacated(execution));
+    }
+  }
+
+  /** Its processes have ended, so others may have its room while its outcome is in doubt. */
+  private void vacated(Execution execution) {
+    if (room.has(execution)) {
+      room.remove(execution);
+      execution.setPaused(true);
+      execution.run().setPaused(true);
+      links.report(links.to(execution.shard), execution.progress());
+      offers.settleSoon();
+      startHeld();
+    }
   }
 
   private void answer(ShardLink link, WorkerMessage.Check check) {

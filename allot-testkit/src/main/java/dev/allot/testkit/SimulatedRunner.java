@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Pretends to run commands. {@code sleep SECONDS} takes that long, as does {@code stubborn
  * SECONDS}, which ignores SIGTERM, and {@code obliging SECONDS}, which exits with 0 at it. {@code
  * compute SECONDS} takes longer if it is slowed, and prints the microsecond at which it began,
- * {@code false} exits with 1, and anything else succeeds at once. What is kept of an attempt that
+ * {@code ranks SECONDS} does so too, with a thread in lock step for each slot, {@code signalled}
+ * dies at once and is in doubt for a second, {@code false} exits with 1, and anything else succeeds at once. What is kept of an attempt that
  * has no result is always empty.
  */
 final class SimulatedRunner implements Runner {
@@ -34,6 +35,7 @@ final class SimulatedRunner implements Runner {
   /** The part of a spawn that cannot be prepared. */
   private static final long EXEC_MICROS = 1000;
 
+  private static final long DOUBT_MICROS = 1_000_000;
   private static final long STORE_RETRY_MICROS = 250_000;
   private static final int TERMINATED_EXIT_CODE = 143;
   private static final int KILLED_EXIT_CODE = 137;
@@ -133,7 +135,7 @@ final class SimulatedRunner implements Runner {
     }
     List<String> command = requireNonNull(launch.process().command());
     String program = commands.failing ? "false" : command.getFirst();
-    boolean computes = program.equals("compute");
+    boolean computes = program.equals("compute") || program.equals("ranks");
     boolean stubborn = program.equals("stubborn");
     boolean obliging = program.equals("obliging");
     long micros =
@@ -143,6 +145,8 @@ final class SimulatedRunner implements Runner {
     Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
     run.advance(-commands.launchDelayMicros);
     run.ignoresTerm = stubborn;
+    run.otherRanks = program.equals("ranks") ? launch.slots() - 1 : 0;
+    run.diesOfSignal = program.equals("signalled");
     run.collects = files != null && !files.globs().isEmpty();
     run.codeAtTerm = obliging ? 0 : TERMINATED_EXIT_CODE;
     return run;
@@ -230,6 +234,10 @@ final class SimulatedRunner implements Runner {
     private long ceilingMb = Long.MAX_VALUE;
     private double speed = 1;
     private boolean ignoresTerm;
+    private int otherRanks;
+    private double unsureMicros;
+    private boolean diesOfSignal;
+    private Runnable onVacated = () -> {};
     private int codeAtTerm = TERMINATED_EXIT_CODE;
     private boolean evicted;
     private boolean collects;
@@ -311,6 +319,16 @@ final class SimulatedRunner implements Runner {
     }
 
     @Override
+    public long unsureMs() {
+      return (long) (unsureMicros / 1000);
+    }
+
+    @Override
+    public void whenVacated(Runnable listener) {
+      onVacated = listener;
+    }
+
+    @Override
     public long heldUpMicros() {
       return 0;
     }
@@ -380,6 +398,7 @@ final class SimulatedRunner implements Runner {
       double passedMicros = (double) (loop.nowMicros() - sinceMicros);
       double ranMicros = ranSinceChangeMicros();
       keptFromCpuMicros += keptSinceChangeMicros();
+      unsureMicros += ranMicros * Math.min(pace(), otherRanks * (1 - pace()));
       sinceMicros = loop.nowMicros();
       remainingMicros -= ranMicros * pace();
       remainingMicros -= remainingMicros < 1 ? passedMicros - ranMicros : 0;
@@ -409,9 +428,18 @@ final class SimulatedRunner implements Runner {
       }
       ended = true;
       live.remove(this);
+      if (diesOfSignal) {
+        onVacated.run();
+        loop.afterMicros(DOUBT_MICROS, () -> report(TERMINATED_EXIT_CODE, DOUBT_MICROS));
+      } else {
+        report(code, 0);
+      }
+    }
+
+    private void report(int exitCode, long lateMicros) {
       onExit.accept(
           new Exit(
-              code,
+              exitCode,
               computes && code == 0 ? beganAtMicros + "\n" : "",
               "",
               null,
@@ -422,7 +450,7 @@ final class SimulatedRunner implements Runner {
               killed,
               keptFromCpuMs(),
               commands.launchDelayMicros,
-              (long) Math.max(0, -remainingMicros)));
+              lateMicros + (long) Math.max(0, -remainingMicros)));
     }
   }
 }

@@ -39,7 +39,10 @@ import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
@@ -53,6 +56,7 @@ public final class CommandRun implements Runner.Run {
   private final @Nullable PeerImages images;
   private final DesiredState desired = new DesiredState();
   private final RunTimes times;
+  private final CompletableFuture<Void> vacated = new CompletableFuture<>();
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile boolean evicted;
@@ -64,6 +68,7 @@ public final class CommandRun implements Runner.Run {
   private volatile boolean crowdedOut;
   private long leftoverBytes;
   private boolean refusedByCell;
+  private @Nullable BooleanSupplier laterLook;
   private @Nullable ImageLease lease;
   private @Nullable UnpackedImage image;
 
@@ -218,6 +223,11 @@ public final class CommandRun implements Runner.Run {
   @Override
   public boolean interrupted() {
     return interrupted;
+  }
+
+  @Override
+  public void whenVacated(Runnable onVacated) {
+    var _ = vacated.thenRunAsync(onVacated, loop);
   }
 
   /** False if the command surely never began. */
@@ -453,14 +463,43 @@ public final class CommandRun implements Runner.Run {
 
   private boolean endedWithMachine(Launcher launcher, Supervision seen, long beganAtNanos)
       throws InterruptedException {
-    if (seen.terminated() || desired.killWanted()) {
+    int code = seen.code();
+    // A kill that came too late to end it says nothing of why it ended.
+    if (seen.terminated() || (desired.killWanted() && code == Spawn.KILLED)) {
       return false;
     }
     // Only with no isolation can a task kill its cell's first process itself.
-    return (seen.lostCell() && launcher.cellMaker().isolation() != Isolation.NONE)
-        || launcher
-            .machineEnd()
-            .struck(launcher.cellMaker().zygote(), seen.code(), beganAtNanos, seen.lifeNanos());
+    if (seen.lostCell() && launcher.cellMaker().isolation() != Isolation.NONE) {
+      return true;
+    }
+    BooleanSupplier struck =
+        () -> launcher.machineEnd().struck(launcher.cellMaker().zygote(), code, beganAtNanos);
+    if (MachineEnd.hintsAtSignal(code)) {
+      laterLook = struck;
+    } else {
+      launcher.machineEnd().awaitWitness(seen.lifeNanos());
+    }
+    return struck.getAsBoolean();
+  }
+
+  /**
+   * Goes on once it is known whether its end was its own. Meanwhile it holds no slot, cell or
+   * thread, or a job of commands that kill themselves would idle the pool for free.
+   */
+  public void whenJudged(Executor background, Runnable next) {
+    BooleanSupplier struck = laterLook;
+    if (struck == null || interrupted) {
+      next.run();
+      return;
+    }
+    times.vacate();
+    vacated.complete(null);
+    CompletableFuture.delayedExecutor(MachineEnd.WARY_MS, TimeUnit.MILLISECONDS, background)
+        .execute(
+            () -> {
+              interrupted = struck.getAsBoolean();
+              next.run();
+            });
   }
 
   /** Null if the task needs something that only its own launch can give, or must give it back. */

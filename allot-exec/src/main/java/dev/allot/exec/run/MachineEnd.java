@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class MachineEnd {
   /** How long a command's end waits for the witness, if anything hints at a signal. */
-  private static final long WARY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long WARY_MS = 1_000;
 
   /** Otherwise it waits for this part of its life, up to the same, since its slots idle. */
   private static final int LIFE_PER_WAIT = 100;
@@ -27,22 +27,26 @@ public final class MachineEnd {
     peerStopping = true;
   }
 
-  /** For a command that its peer did not end. It may block for a moment. */
-  boolean struck(Zygote witness, int code, long beganAtNanos, long lifeNanos)
-      throws InterruptedException {
-    boolean signalled = SIGNALLED_CODES.contains(code);
-    long waitMs =
-        TimeUnit.NANOSECONDS.toMillis(
-            signalled || peerStopping
-                ? WARY_NANOS
-                : Math.min(WARY_NANOS, lifeNanos / LIFE_PER_WAIT));
+  /** Whether a command that exits with this must wait {@link #WARY_MS} for the witness. */
+  static boolean hintsAtSignal(int code) {
+    return SIGNALLED_CODES.contains(code);
+  }
+
+  /** The wait of any other command. */
+  void awaitWitness(long lifeNanos) throws InterruptedException {
+    long partMs = TimeUnit.NANOSECONDS.toMillis(lifeNanos / LIFE_PER_WAIT);
+    long waitMs = peerStopping ? WARY_MS : Math.min(WARY_MS, partMs);
     if (waitMs > 0) {
       Thread.sleep(waitMs);
     }
+  }
+
+  /** For a command that its peer did not end. */
+  boolean struck(Zygote witness, int code, long beganAtNanos) {
     Long heardAtNanos = witness.toldToEndAtNanos();
     if (peerStopping) {
       // It takes no more tasks, so erring on this side cannot make one go round in circles.
-      return signalled || heardAtNanos != null;
+      return hintsAtSignal(code) || heardAtNanos != null;
     }
     return heardAtNanos != null && heardAtNanos - beganAtNanos > 0;
   }

@@ -31,6 +31,7 @@ final class RunTimes {
   private boolean launched;
   private long lapsedNanos;
   private long fetchNanos;
+  private long vacatedAtNanos;
   private boolean storing;
   private boolean suspended;
   private long suspendedAtNanos;
@@ -159,6 +160,11 @@ final class RunTimes {
     return endedAtNanos;
   }
 
+  /** Its files are stored by now, and only its report is to come. */
+  synchronized void vacate() {
+    vacatedAtNanos = System.nanoTime();
+  }
+
   synchronized long heldUpMicros() {
     skipSuspension();
     long untilNanos = began ? beganAtNanos : System.nanoTime();
@@ -172,7 +178,7 @@ final class RunTimes {
 
   /** 0 if its end was not seen. */
   synchronized long endedAgoMicros() {
-    return storing ? 0 : agoMicros(endedAtNanos);
+    return agoMicros(storing ? vacatedAtNanos : endedAtNanos);
   }
 
   private static long agoMicros(long atNanos) {

@@ -12,6 +12,7 @@ import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,34 @@ class MachineEndTest extends RunnerCase {
     Runner.Exit exit = peer.sh("sleep 3");
 
     assertThat(exit.endedAgoMicros()).isGreaterThanOrEqualTo(30_000);
+  }
+
+  @Test
+  void aKillThatComesAfterTheMachinesSignalMakesNoSuccessOfIt() throws Exception {
+    start(SAVING);
+    long first = helpers.getFirst();
+    // The peer hears of the end only after it has asked for the kill, as under a grace of 0.
+    send(Linux.SIGSTOP, List.of(first));
+    send(Linux.SIGTERM, helpers);
+    send(Linux.SIGTERM, own.subList(0, 1));
+    await(() -> ProcessTree.pendingSignals(own.getFirst()) == -1);
+    send(Linux.SIGTERM, own);
+    await(() -> sleepers(seconds).isEmpty());
+    task.run().kill();
+    send(Linux.SIGCONT, List.of(first));
+
+    assertThat(interrupted()).isTrue();
+  }
+
+  @Test
+  void aTaskThatDiesOfASignalGivesUpItsRoomBeforeItsEndIsJudged() throws Exception {
+    start(PLAIN);
+    var endedBefore = new CompletableFuture<Boolean>();
+    task.run().whenVacated(() -> endedBefore.complete(task.exit().isDone()));
+    send(Linux.SIGTERM, own);
+
+    assertThat(interrupted()).isFalse();
+    assertThat(endedBefore).isCompletedWithValue(false);
   }
 
   @Test
