@@ -33,4 +33,4 @@ So moving them helps, and we did not build it. The only way to move a thread is 
 
 **A quota was tried later, and left out.** Each task that does not come first was held to one core, in periods of 20 ms, so that the cores which it left would look idle. In two runs of the find's script on four quiet cores, taken in turn, the heavy lane got 81 and 67% with it, and 77 and 65% without. That is within the spread of the runs, and a borrower of many processes could no longer use idle cores.
 
-**Tests.** In `SpeedTest`: `aTaskAtFullSpeedComesBeforeTheSlowedOneOfAnotherPeer` and `peersThatShareCoresLeaveEachOthersGroupsAloneAndNoneBehind`. `aTaskAtFullSpeedLeavesAnothersCoreForABorrowers` is an expected failure, on hosts with 16 cores or more. It is the test of K63 too, as it holds a task at full speed to at most 10% more than its CPU time beside a borrower.
+**Tests.** In `SpeedTest`: `aTaskAtFullSpeedComesBeforeTheSlowedOneOfAnotherPeer` and `peersThatShareCoresLeaveEachOthersGroupsAloneAndNoneBehind`. What is open is a matter of Linux's balancer, so it is a row of `SpeedBenchmark`, which shows how much longer than its CPU time a task at full speed takes beside a borrower.

@@ -9,6 +9,7 @@ import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.config.TaskLimits;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,7 @@ final class SpeedBenchmark {
         share(peer, mix, Integer.parseInt(arguments[0]));
       }
 
+      twoLendersOnOneCore(peer);
       overshoot(peer, 1);
       overshoot(peer, cores);
 
@@ -78,6 +80,41 @@ final class SpeedBenchmark {
       System.out.printf(" (the first was kept %.2f); ", keptMs / 1000.0 / seconds);
     }
     System.out.printf("the peer waited %.2f ms%n", waitMs);
+  }
+
+  /**
+   * Forks put lenders together by chance. Here one moves itself, and may then use a borrower's core
+   * too. Linux parts them the more slowly, the more cores it balances. The aim is 1.10.
+   */
+  private static void twoLendersOnOneCore(TestRunner peer) throws InterruptedException {
+    String firstCore = "awk '/Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status";
+    int first = Integer.parseInt(peer.said(firstCore).strip());
+    String pinned = "exec taskset -c $1 sh -c \"$2\"";
+    String spin = "echo; while :; do :; done";
+    String wide = "for i in $(seq 16); do (" + spin + ") & done; wait";
+    List<TestRunner.Started> others =
+        List.of(
+            peer.start(shell("a", pinned, first, spin)),
+            peer.start(shell("b", pinned, first + 2, wide), 0.2));
+    TestRunner.await(() -> others.stream().noneMatch(task -> peer.printed(task).isEmpty()));
+    String rounds =
+        """
+        sub allow { my $mask = "\\0" x 128; vec($mask, $_, 1) = 1 for @_; syscall(%d, 0, 128, $mask) }
+        my ($first, $began) = (shift, (POSIX::times())[0]);
+        for my $round (1 .. 10) {
+          allow($first);
+          allow($first, $first + 2);
+          1 while (times)[0] + (times)[1] < 0.02 * $round;
+        }
+        print 10 * ((POSIX::times())[0] - $began);
+        """
+            .formatted(Architecture.HOST == Architecture.X86_64 ? 203 : 122);
+    Runner.Exit lender = peer.sh("exec perl -MPOSIX= -e \"$1\" $2", rounds, first);
+    others.forEach(task -> task.run().kill());
+    others.forEach(task -> task.exit().join());
+    System.out.printf(
+        "a lender on another's core, beside a borrower's, took %.2f times its CPU time%n",
+        Double.parseDouble(lender.output()) / (double) lender.cpuMs());
   }
 
   /** Works for 1 ms in every 20, and returns the mean wait for a CPU each time. */

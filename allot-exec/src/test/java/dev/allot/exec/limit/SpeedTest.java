@@ -12,7 +12,6 @@ import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.config.TaskLimits;
-import dev.allot.exec.linux.Architecture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The tasks share one core, and are compared only with each other, so other load does no harm. */
 class SpeedTest extends RunnerCase {
@@ -168,40 +166,6 @@ class SpeedTest extends RunnerCase {
     Runner.Exit single = workBeside(peer, many, 0.75);
 
     assertThat(workMs(stop(many))).isBetween(workMs(single) / 6, workMs(single) * 2 / 3);
-  }
-
-  /** Forks put lenders together by chance. Here one moves itself, and may then use both cores. */
-  @Test
-  @ExpectedToFail("first-look-2, K63: Linux is slow to part two lenders beside a borrower")
-  void aTaskAtFullSpeedLeavesAnothersCoreForABorrowers() throws Exception {
-    // Linux balances so many cores at most once in as many milliseconds.
-    assumeTrue(Runtime.getRuntime().availableProcessors() >= 16);
-    int first = Integer.parseInt(peer.said(FIRST_CORE).strip());
-    String spin = "echo; while :; do :; done";
-    String wide = "for i in $(seq 16); do (" + spin + ") & done; wait";
-    List<TestRunner.Started> others =
-        List.of(
-            start(spin, 1),
-            peer.start(shell("b", "exec taskset -c $1 sh -c \"$2\"", first + 2, wide), 0.2));
-    await(
-        () ->
-            others.stream()
-                .noneMatch(task -> peer.printed(task).isEmpty() && !task.exit().isDone()));
-    String rounds =
-        """
-        sub allow { my $mask = "\\0" x 128; vec($mask, $_, 1) = 1 for @_; syscall(%d, 0, 128, $mask) }
-        my ($first, $began) = (shift, (POSIX::times())[0]);
-        for my $round (1 .. 10) {
-          allow($first);
-          allow($first, $first + 2);
-          1 while (times)[0] + (times)[1] < 0.02 * $round;
-        }
-        print 10 * ((POSIX::times())[0] - $began);
-        """
-            .formatted(Architecture.HOST == Architecture.X86_64 ? 203 : 122);
-    Runner.Exit lender = peer.sh("exec perl -MPOSIX= -e \"$1\" $2", rounds, first);
-
-    assertThat(Long.parseLong(lender.output())).isLessThan(lender.cpuMs() * 11 / 10);
   }
 
   @Test
