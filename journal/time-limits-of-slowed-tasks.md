@@ -4,11 +4,24 @@
 
 **The rule.** Nothing outside a program can tell spinning from work. But there is a bound: at worst its threads take turns to wait, and each holds up all the others. So the limit leaves out the sum of their waits, up to the whole span. For one slot or one thread, and for a slowed task that finds idle cores, that changes nothing. The charge still goes by the mean, as the CPU was really used.
 
-By that alone, a runaway that is always slowed would never end. So once the old estimate reaches the limit, the task is in overtime, and its worker treats it as guaranteed. It yields only to tasks that were guaranteed before it, and runs what is left at full speed. A runaway thus usually costs under twice its limit. If the older tasks never end, it is stopped at ten times its limit's slot-time, with a reason that says so.
+By that alone, a runaway that is always slowed would never end. So it is stopped at ten times its limit's slot-time, with a reason that says so.
 
-**Measured, once each,** on four cores. Ranks that took 7 s alone, slowed to half speed by tasks that never end, now finish in 58 s. They pay 4.8 times as much, which is about three limits, so ranks with a much shorter step would meet the last bound. A runaway of four slots with a limit of 8 s, beside a backlog of 2 s tasks, was ended after 23 s, and paid 63 slot-seconds where it would have paid 32.
+**Measured once,** on four cores. Ranks that took 7 s alone, slowed to half speed by tasks that never end, now finish in 58 s. They pay 4.8 times as much, which is about three limits, so ranks with a much shorter step would meet the last bound.
 
-Three wishes cannot all be met: never to fail such a task, never to let it go on for ever, and never to harm a lender. The last bound gives up a little of the first, and overtime a little of the third.
+Three wishes cannot all be met: never to fail such a task, never to let it go on for ever, and never to harm a lender. We give up a little of the first.
+
+## Overtime, which lost
+
+At first, a task that had used its limit's slot-time counted as guaranteed, and ran the rest at full speed. A runaway then cost two limits and not ten. But a borrower that cannot be slowed keeps lenders out for as long as its limit, which may be hours, and anyone could have that by naming a short one. Model testers ran a runaway of four slots on a peer of four, beside a team of equal weight.
+
+| Design | The other team, with two tasks at a time | With a backlog | The runaway |
+| --- | --- | --- | --- |
+| Guaranteed in overtime | Waited 13.6 s under a limit of 15 s, against 0.6 s on 0.8.0 | Had 1% of the pool for 10 s, and was repaid later. In the simulator, with a limit of a minute, it had nothing for 30 s on end. | Ended after two limits |
+| Turns of the highest and the least weight, as far as its lane pays | Did not wait | Had its half | Never had full speed, as a lane within its sure share is guaranteed |
+| The same, but guaranteed in its turn | Lost 3 s once | Had its half | Had one turn. Between turns it still got what the others left, so it never saved up another. |
+| **No overtime** | Does not wait | Has its half | Ends after ten limits |
+
+The turns were judged in the simulator, and are in the commit "Free the slot of a signalled command at once, and try turns in overtime". Suspending the task between turns would make them work, but lenders would then wait at every turn. Their shares are a promise, so no task is now made faster for the sake of its limit.
 
 | Option, none of them built | Why not |
 | --- | --- |

@@ -65,7 +65,6 @@ final class Execution implements Tenant {
   private long ceilingMb;
   private long atCeilingSinceMs = -1;
   private boolean paused;
-  private @Nullable Turns turns;
   private boolean inTheWay;
   private @Nullable TaskRun run;
 
@@ -140,10 +139,9 @@ final class Execution implements Tenant {
   /** A task that has been told to end needs the CPU to save its work. */
   @Override
   public Standing standing() {
-    if (ending()) {
-      return new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest());
-    }
-    return turns == null ? standing : turns.standing(standing);
+    return ending()
+        ? new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest())
+        : standing;
   }
 
   @Override
@@ -236,15 +234,6 @@ final class Execution implements Tenant {
     boolean waits = run != null && ceilingMb < limitMb && run.atCeiling();
     if (waits != atCeilingSinceMs >= 0) {
       atCeilingSinceMs = waits ? context.loop().nowMs() : -1;
-    }
-  }
-
-  void takeTurns() {
-    if (run != null && run.overtime()) {
-      long nowMs = context.loop().nowMs();
-      long givenMs = run.givenMs() / slots();
-      turns = turns == null ? new Turns(nowMs, givenMs) : turns;
-      turns.follow(nowMs, givenMs, standing);
     }
   }
 

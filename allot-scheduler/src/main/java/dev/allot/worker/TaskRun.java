@@ -41,8 +41,8 @@ final class TaskRun {
   /** It may get this many time limits of slot-time, while others keep it from full speed. */
   private static final int MOST_LIMITS_IN_DOUBT = 10;
 
-  /** In overtime, what is left of its limit may stay tiny for long. */
-  private static final long LEAST_OVERTIME_STEP_MICROS = 100_000;
+  /** While its progress is in doubt, what is left of its limit may stay tiny for long. */
+  private static final long LEAST_STEP_IN_DOUBT_MICROS = 100_000;
 
   /** A shorter delay is part of any launch, and no stall of the peer. */
   private static final long STALL_MICROS = 100_000;
@@ -75,7 +75,6 @@ final class TaskRun {
   /** A sleep has no measured peak, so what it held at its end stands for that. */
   private long lastOfSleepMb;
 
-  private boolean overtime;
   private boolean requeued;
   private @Nullable TaskSignal warningToCome;
   private Runner.@Nullable Run process;
@@ -257,14 +256,6 @@ final class TaskRun {
             process.longOutput(Output.Stream.STDOUT), process.longOutput(Output.Stream.STDERR));
   }
 
-  /**
-   * Whether it has had its time limit's worth of CPU, but slowing may have made that useless. It
-   * needs {@link Turns} at full speed for what is left. See journal/time-limits-of-slowed-tasks.md.
-   */
-  boolean overtime() {
-    return overtime;
-  }
-
   boolean ending() {
     return stop != null;
   }
@@ -389,12 +380,9 @@ final class TaskRun {
     } else if (process != null && timeLimitMs != null && !paused) {
       Runner.Run run = process;
       // Only fresh figures say how much of the time it was kept from a CPU.
-      long leftMicros = limitLeftMicros(run);
-      long dueMicros =
-          overtime
-              ? Math.max(LEAST_OVERTIME_STEP_MICROS, leftMicros - warningLeadMicros())
-              : leftMicros - Math.max(warningLeadMicros(), doubtMs() * 1000);
-      timer = loop.afterMicros(Math.max(0, dueMicros), () -> run.measure(this::onLimit));
+      long dueMicros = limitLeftMicros(run) - warningLeadMicros();
+      long leastMicros = dueMicros > 0 && doubtMs() > 0 ? LEAST_STEP_IN_DOUBT_MICROS : 0;
+      timer = loop.afterMicros(Math.max(leastMicros, dueMicros), () -> run.measure(this::onLimit));
     }
   }
 
@@ -411,7 +399,6 @@ final class TaskRun {
     if (process != null && limitLeftMicros(process) <= 0) {
       stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
     } else {
-      overtime |= process != null && limitLeftMicros(process) <= doubtMs() * 1000;
       setTimer();
     }
   }
@@ -442,6 +429,7 @@ final class TaskRun {
             - reading.activeMicros();
   }
 
+  /** See journal/time-limits-of-slowed-tasks.md. */
   private long doubtMs() {
     return process == null || timeLimitMs == null
         ? 0

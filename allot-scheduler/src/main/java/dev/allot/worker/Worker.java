@@ -262,7 +262,6 @@ public final class Worker {
     reservations.giveBackOverdue();
     List<Execution> all = links.executions();
     all.forEach(Execution::checkCeiling);
-    all.forEach(Execution::takeTurns);
     room.setCeilings();
     pauseOrResume(all);
     if (frozen) {

@@ -84,15 +84,13 @@ class TaskRunTest {
   }
 
   @Test
-  void aRunIsInOvertimeOnceOnlyDoubtKeepsItWithinItsLimit() {
-    TaskRun run = start(COMMAND.toBuilder().timeLimitMs(10_000L).build(), 0.5);
+  void aRunIsStoppedOnlyOnceDoubtNoLongerKeepsItWithinItsLimit() {
+    start(COMMAND.toBuilder().timeLimitMs(10_000L).build(), 0.5);
     figures.putAll(Map.of("keptFromCpuMs", 10_000L, "unsureMs", 10_000L));
     loop.runForMs(10_000);
     onMeasured.run();
-    assertThat(run.overtime()).isFalse();
     loop.runForMs(10_000);
     onMeasured.run();
-    assertThat(run.overtime()).isTrue();
     assertThat(calls).doesNotContain("terminate");
 
     loop.runForMs(10_000);

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * SECONDS}, which ignores SIGTERM, and {@code obliging SECONDS}, which exits with 0 at it. {@code
  * compute SECONDS} takes longer if it is slowed, and prints the microsecond at which it began,
  * {@code ranks SECONDS} does so too, with a thread in lock step for each slot, {@code signalled}
- * dies at once and is in doubt for a second, {@code false} exits with 1, and anything else succeeds at once. What is kept of an attempt that
- * has no result is always empty.
+ * dies at once and is in doubt for a second, {@code false} exits with 1, and anything else succeeds
+ * at once. What is kept of an attempt that has no result is always empty.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;

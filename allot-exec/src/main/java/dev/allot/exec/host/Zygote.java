@@ -33,7 +33,10 @@ public final class Zygote implements AutoCloseable {
 
   /** A bit for each signal by which a machine's end begins. */
   private static final long ENDINGS =
-      1L << (Linux.SIGKILL - 1) | 1L << (Linux.SIGHUP - 1) | 1L << (Linux.SIGINT - 1) | 1L << (Linux.SIGTERM - 1);
+      1L << (Linux.SIGKILL - 1)
+          | 1L << (Linux.SIGHUP - 1)
+          | 1L << (Linux.SIGINT - 1)
+          | 1L << (Linux.SIGTERM - 1);
 
   private final Proxy proxy;
   private final long janitorPid;
