@@ -33,9 +33,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a job's successful tasks have collected. The shards say so for as long as the job has
- * a record, which also says whether a list is whole. A {@link Pin} says it for results that expired
- * before level 7, and for a task that outlasts the record, as the rerun of a follower may.
+ * Finds what a job's successful tasks have collected. The shards say so while the job has a
+ * follower, and its record says whether a list is whole. A {@link Pin} says it for results that expired
+ * before level 7 or before the follower came, and for the rerun of a follower that has ended.
  */
 final class JobOutputs {
   /** One request may bring a job and its follower, and store them in either order. */
@@ -249,13 +249,22 @@ final class JobOutputs {
     Pin counts = Pin.of(chain, List.of());
     boolean urgent = pool.dateMs() - counts.acceptedAtMs() >= lane.retentionMs() / 2;
     boolean due = urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED);
-    if (!due || (!storeServes && pool.isAt(7) && live(lane, chain).listsAll())) {
+    if (!due || (!storeServes && pool.isAt(7) && noneHasExpired(chain))) {
       return true;
     }
     if (!pin(lane, input.withJobId(counts.id()), chain, _ -> {})) {
       throw ApiException.invalid(String.valueOf(new Expired(lane, job).getMessage()));
     }
     return true;
+  }
+
+  /** The rows of expired results may be about to go, if the job had no follower until now. */
+  private boolean noneHasExpired(JobChain chain) throws IOException {
+    long listed = 0;
+    for (Job job : chain.jobs()) {
+      listed += list(job, null).size();
+    }
+    return listed >= chain.succeeded();
   }
 
   /** Stores what earlier pins lack of this. Returns false if it is too late for some results. */

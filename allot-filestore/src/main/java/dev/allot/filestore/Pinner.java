@@ -117,12 +117,10 @@ final class Pinner {
     return pool.isAt(7) && job.jobId() != null;
   }
 
-  /** The job's record goes once its followers have ended, and one of them may then be rerun. */
+  /** The shards' rows go once its followers have ended, and one of them may then be rerun. */
   private void pinForReruns(FileLane lane, JobInput job, JobChain chain, Consumer<String> damaged) {
     try {
-      if (chain.ended()) {
-        outputs.pin(lane, job, chain, damaged);
-      }
+      outputs.pin(lane, job, chain, damaged);
     } catch (IOException _) {
       // The next review tries again, and no waiting task depends on it.
     }

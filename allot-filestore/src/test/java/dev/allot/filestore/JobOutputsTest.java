@@ -261,6 +261,42 @@ class JobOutputsTest extends StoreCase {
     assertThat(find(MAP)).containsExactly(set);
   }
 
+  @Test
+  void aFollowerThatComesAfterResultsHaveExpiredIsTakenOnlyWithAPin() throws IOException {
+    level = 7;
+    job("map", 7, "succeeded", "'succeeded': 1");
+    item(7, 0, "part");
+    inject(
+        (method, _, real) -> {
+          if (method.equals("put")) {
+            throw new IOException("Connection refused");
+          }
+          return real.call();
+        });
+    var outputs = new JobOutputs(store.unwatched(), pool);
+    assertThat(outputs.pinForTaker(LANE, "map", false)).isTrue();
+
+    expire();
+
+    assertThatThrownBy(() -> outputs.pinForTaker(LANE, "map", false))
+        .hasMessageContaining("refused");
+  }
+
+  @Test
+  void aFollowerThatEndedBeforeItsJobCanBeRerunThoughTheRowsHaveGone() throws IOException {
+    level = 7;
+    job("map", 7, "unfinished", "'succeeded': 1");
+    String early = item(7, 0, "early");
+    expire();
+    addTaker();
+    sweep();
+    expired.clear();
+    job("map", 7, "succeeded", "'succeeded': 2");
+    String late = item(7, 1, "late");
+
+    assertThat(find(MAP)).containsExactlyInAnyOrder(early, late);
+  }
+
   /** As a shard does from level 7 on. */
   private void expire() {
     for (Task task : List.copyOf(tasks)) {

@@ -91,7 +91,6 @@ public final class Shard {
   private final Ageing ageing;
   private final AuditRows auditRows;
   private final ShardSnapshots snapshots;
-  private final KeptRows keptRows;
   private final long openedAtAgeMs;
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
@@ -150,8 +149,7 @@ public final class Shard {
             context.on(loop));
     tasks = new Tasks(state, batch, backlog, rows, parking, jobs, cancellations, results, loop);
     listing = new TaskListing(state, batch, rows, parking, tasks, results, this::flush);
-    keptRows = new KeptRows(state, batch, rows, this::flush);
-    expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, keptRows, pace);
+    expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, jobs.kept, pace);
     deadLanes =
         new DeadLanes(
             state,
@@ -209,7 +207,7 @@ public final class Shard {
   }
 
   public KeptRows keptRows() {
-    return keptRows;
+    return jobs.kept;
   }
 
   public ShardSnapshots snapshots() {

@@ -37,6 +37,7 @@ import dev.allot.shard.state.ImportedIds;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.cleanup.KeptRows;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.LaneImport;
@@ -71,6 +72,7 @@ public final class ShardJobs {
   public final JobHome home;
   public final JobCounts counts;
   public final OldRows oldRows;
+  final KeptRows kept;
   public final Controls controls;
   public final AuditRows auditRows;
   public final RestoreChecks restoreChecks;
@@ -121,6 +123,7 @@ public final class ShardJobs {
 
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
     oldRows = new OldRows(state, batch, rows, flush, home::retentionMs);
+    kept = new KeptRows(state, batch, rows, mail, flush, home::retentionMs);
     reports = new JobReports(state, batch, rows, mail);
     items = new ItemWaits(state, batch, parking, mail, cancellations);
     watches = new ItemWatches(state, batch, parking, rows, results, mail);
@@ -304,6 +307,12 @@ public final class ShardJobs {
         rows.forget(forget.job());
         controls.forget(forget.job());
       }
+      case Letter.MayDrop question -> {
+        if (mayJudge(question.job().lane())) {
+          home.receive(from, question);
+        }
+      }
+      case Letter.Drop answer -> kept.receive(answer);
       case Letter.Control(JobRef job, JobControl control) -> controls.apply(job, control);
       case Letter.Unpark unpark -> controls.receive(unpark);
       case Letter.Verdict verdict -> gates.receive(verdict);

@@ -15,24 +15,51 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import dev.allot.shard.job.JobMail;
+import dev.allot.shard.model.Letter;
 
-/** Writes a shard's {@link KeptResults}, lists them, and deletes those of forgotten jobs. */
+/**
+ * Writes a shard's {@link KeptResults}, lists them, and deletes those of jobs that are forgotten or
+ * that nothing follows. See journal/expired-results-leave-rows.md.
+ */
 public final class KeptRows {
   private static final int STEP_BYTES = 64 << 10;
   private static final int STEP_ROWS = 200;
 
+  /** A new follower has this part of the retention to make itself known to the job's home. */
+  private static final int GRACES_PER_RETENTION = 8;
+
+  private static final long LONGEST_REST_MS = Duration.ofMinutes(10).toMillis();
+
   private final ShardState state;
   private final ShardBatch batch;
   private final JobRows jobs;
+  private final JobMail mail;
   private final Runnable flush;
-  private byte[] sweptTo = RowKeys.keptResultsOf(0);
+  private final LongSupplier retentionMs;
+
+  /** Up to which age each job's rows may go, by the answers since this sweep began, and before. */
+  private Map<JobRef, Long> answered = new HashMap<>();
+
+  private Map<JobRef, Long> dropping = new HashMap<>();
+  private byte @Nullable [] sweptTo;
+  private boolean asking;
+  private long askedAtAgeMs;
+  private long era = -1;
 
   /** {@code flush} appends the open batch, so that a scan sees its rows. */
-  public KeptRows(ShardState state, ShardBatch batch, JobRows jobs, Runnable flush) {
+  public KeptRows(ShardState state, ShardBatch batch, JobRows jobs, JobMail mail, Runnable flush, LongSupplier retentionMs) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
+    this.mail = mail;
     this.flush = flush;
+    this.retentionMs = retentionMs;
   }
 
   /** Notes the successes among these results, for {@link #keep}. */
@@ -52,7 +79,7 @@ public final class KeptRows {
     byJob.forEach(
         (job, tasks) -> {
           if (state.level >= 7 && !isEndless(job)) {
-            batch.insert(RowKeys.keptResults(job, block), new KeptResults(job, tasks));
+            batch.insert(RowKeys.keptResults(job, block), new KeptResults(job, tasks, state.ageMs));
           }
         });
   }
@@ -83,22 +110,65 @@ public final class KeptRows {
         rows.isEmpty() ? null : RowKeys.justAfter(rows.getLast().key()));
   }
 
+  public void receive(Letter.Drop answer) {
+    if (answer.asked().era() == era) {
+      answered.put(answer.asked().job(), answer.asked().upToAgeMs());
+      jobs.anyOutlastResults = true;
+    }
+  }
+
   /** Looks at a page. Answers false once it has looked at all. */
   boolean sweepSome() {
+    if (era != state.era()) {
+      // A follower may be back, or its job's home may have forgotten it, until it follows again.
+      era = state.era();
+      answered.clear();
+      dropping.clear();
+      asking = false;
+      askedAtAgeMs = state.ageMs;
+    }
     List<Store.Row> rows =
-        batch.scan(sweptTo, RowKeys.keptResultsOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
+        batch.scan(
+            sweptTo != null ? sweptTo : beginSweep(),
+            RowKeys.keptResultsOf(Integer.MAX_VALUE),
+            STEP_ROWS,
+            STEP_BYTES);
     Map<JobRef, Boolean> forgotten = new HashMap<>();
-    sweptTo = RowKeys.keptResultsOf(0);
+    Set<JobRef> staying = new HashSet<>();
+    sweptTo = null;
     for (Store.Row row : rows) {
-      JobRef job = decode(row).job();
-      if (forgotten.computeIfAbsent(job, this::isForgotten)) {
+      KeptResults kept = decode(row);
+      JobRef job = kept.job();
+      if (forgotten.computeIfAbsent(job, this::isForgotten)
+          || kept.ageMs() <= dropping.getOrDefault(job, -1L)) {
         batch.delete(row);
         sweptTo = RowKeys.justAfter(row.key());
-      } else {
+      } else if (staying.add(job)) {
+        askIfDue(kept);
         sweptTo = RowKeys.keptResults(job, Long.MAX_VALUE);
       }
     }
     return !rows.isEmpty();
+  }
+
+  private byte[] beginSweep() {
+    dropping = answered;
+    answered = new HashMap<>();
+    asking = state.ageMs - askedAtAgeMs >= Math.min(graceMs(), LONGEST_REST_MS);
+    askedAtAgeMs = asking ? state.ageMs : askedAtAgeMs;
+    return RowKeys.keptResultsOf(0);
+  }
+
+  private void askIfDue(KeptResults oldest) {
+    long upToAgeMs = state.ageMs - graceMs();
+    JobRef job = oldest.job();
+    if (asking && oldest.ageMs() <= upToAgeMs && job.livesIn(state.lanes)) {
+      mail.post(job.homeIn(state.lanes), new Letter.MayDrop(job, upToAgeMs, era));
+    }
+  }
+
+  private long graceMs() {
+    return retentionMs.getAsLong() / GRACES_PER_RETENTION;
   }
 
   /** The counts of a job from before data format 5 bear no id, though its results may. */

@@ -12,11 +12,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a job's successes that expired together had collected. It stays as long as the job's counts,
- * so a follower finds the files however long it waits.
+ * What a job's successes that expired together had collected. It stays while the job has a
+ * follower, so that finds the files however long it waits.
+ *
+ * @param ageMs its shard's, when they expired
  */
 @Since(7)
-public record KeptResults(JobRef job, List<Success> tasks) {
+public record KeptResults(JobRef job, List<Success> tasks, long ageMs) {
   /** No follower takes a larger job's files. */
   public static final long MOST_TASKS = 1_250_000;
 

@@ -26,6 +26,14 @@ public sealed interface Letter {
   /** From the home: the job has no record any more, so its counts may go. */
   record Forget(JobRef job) implements Letter {}
 
+  /** To the home: may the {@link KeptResults} go that the sender wrote up to this age? */
+  @Since(7)
+  record MayDrop(JobRef job, long upToAgeMs, long era) implements Letter {}
+
+  /** The answer, if no task waits for the job or takes its files. */
+  @Since(7)
+  record Drop(MayDrop asked) implements Letter {}
+
   /** To the home of a sibling: this job has expired, unless the sibling still has tasks. */
   record MayExpire(JobRef job, JobRef sibling) implements Letter {}
 

@@ -1,5 +1,6 @@
 package dev.allot.shard.record;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
@@ -77,6 +78,17 @@ public final class JobHome {
         expireIfDue(sibling);
       }
       mail.post(shard, new Letter.SiblingExpired(question.job(), question.sibling()));
+    }
+  }
+
+  /** A job's followers take the files of its reruns too. */
+  public void receive(int shard, Letter.MayDrop question) {
+    JobRecord record = records.find(question.job());
+    while (record != null && record.followers == 0 && isRerunOfAJobThatStays(record)) {
+      record = records.find(requireNonNull(record.origin));
+    }
+    if (record != null && record.followers == 0 && question.era() == state.era()) {
+      mail.post(shard, new Letter.Drop(question));
     }
   }
 

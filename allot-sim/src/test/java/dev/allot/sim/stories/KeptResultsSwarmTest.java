@@ -26,7 +26,9 @@ class KeptResultsSwarmTest {
     String rows = "shard/cleanup/KeptRows";
     return List.of(
         new Patch(rows, "jobs.countsOf(job).isEmpty() &&", "jobs.tallyOf(job).expired() &&"),
-        new Patch(rows, "batch.delete(row);", ""));
+        new Patch(rows, "batch.delete(row);", ""),
+        new Patch(rows, "answer.asked().era() == era", "false"),
+        new Patch("shard/record/JobHome", "record.followers == 0 && question", "question"));
   }
 
   @ParameterizedTest

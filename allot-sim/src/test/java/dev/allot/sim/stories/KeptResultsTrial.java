@@ -11,6 +11,7 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.swarm.Dice;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class KeptResultsTrial {
   private final Dice dice;
   private final Map<String, Set<Long>> successes = new TreeMap<>();
   private final List<String> takers = new ArrayList<>();
+  private final List<String> waiting = new ArrayList<>();
   private final int shards;
   private Stage stage;
 
@@ -69,7 +71,9 @@ public final class KeptResultsTrial {
     disturb(40);
     stage.world.runForMs(12 * RETENTION_MS);
 
-    assertThat(BackupStoriesTest.allTasks(stage)).map(Task::id).hasSameElementsAs(takers);
+    assertThat(BackupStoriesTest.allTasks(stage))
+        .map(Task::id)
+        .hasSameElementsAs(Iterables.concat(takers, waiting));
     successes.forEach(
         (job, items) ->
             assertThat(kept(job))
@@ -97,6 +101,11 @@ public final class KeptResultsTrial {
       if (!fails) {
         items.add(item);
       }
+    }
+    if (dice.chance(0.5)) {
+      // It keeps the job's record, as the next task of a job that is extended for ever does.
+      TaskRequest.Builder last = TaskRequest.builder("a").job(job).key(job + ":0");
+      waiting.addAll(stage.submit(List.of(last.sleepMs(1L).needs(List.of("absent")).build())));
     }
     stage.submit(tasks);
     if (followed) {
