@@ -79,9 +79,15 @@ class TaskInputsTest extends StoreCase {
 
   @Test
   void anItemFromLevel5GetsTheZerosThatItsJobsOthersHave() throws IOException {
-    level = 5;
-    String before = send("before");
-    level = 6;
+    // Sets of level 5 have no tail.
+    Path old = Files.createDirectory(local.resolve("old"));
+    Files.writeString(old.resolve("file"), "before");
+    String before =
+        new Packer()
+            .addContent(old)
+            .store(depot(LANE), Packer.Progress.NONE);
+
+    Files.writeString(local.resolve("file"), "after");
     String after =
         new OutputPacker(local, local, _ -> {})
             .ofItem("010")

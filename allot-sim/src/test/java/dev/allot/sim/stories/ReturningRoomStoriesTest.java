@@ -2,6 +2,8 @@ package dev.allot.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Peers;
+import dev.allot.env.Room;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Commands;
@@ -61,6 +63,35 @@ class ReturningRoomStoriesTest {
 
     host(0).setEvicting(false);
     stage.world.runForMs(13_000);
+
+    assertThat(stage.states(tasks)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  void slotsAreFilledOnceTheirPeerIsUncordoned() {
+    String name = stage.pool.host(1).name();
+    stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(name, true, reply));
+    List<String> tasks = stage.submit(24, collecting());
+    stage.world.runForMs(30_000);
+    assertThat(stage.states(tasks)).filteredOn(Task.State.WAITING::equals).hasSize(8);
+
+    stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(name, false, reply));
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.states(tasks)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  void slotsAreFilledOnceFullDisksHaveRoomAgain() {
+    stage.submit(24, Stage.sleep("a", 10_000));
+    stage.world.runForMs(1_000);
+    List<String> tasks = stage.submit(24, collecting());
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
+    stage.world.runForMs(30_000);
+    assertThat(stage.states(tasks)).containsOnly(Task.State.WAITING);
+
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
+    stage.world.runForMs(3_000);
 
     assertThat(stage.states(tasks)).containsOnly(Task.State.RUNNING);
   }
