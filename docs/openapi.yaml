@@ -985,7 +985,10 @@ paths:
           in: query
           description: The `next` of the last page. Without it, the call takes a new snapshot.
           schema: {type: string}
-        - {name: files, in: query, description: Also give the `objects` that the page names., schema: {type: boolean}}
+        - name: files
+          in: query
+          description: Whether to give the `objects` that the page names. A pool with a file store requires it.
+          schema: {type: boolean}
       responses:
         "200":
           description: The page.

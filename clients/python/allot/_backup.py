@@ -8,6 +8,8 @@ import re
 import tempfile
 import threading
 import time
+import uuid
+import warnings
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
@@ -30,16 +32,18 @@ _FINISHED = 2**31 - 1
 _TRIES_PER_SHARD = 10
 
 
-def save(transport: Transport, path: Path, files: bool) -> None:
+def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None:
     path = path.resolve()
     folder = _Folder(path) if path.is_dir() else None
     if folder:
         number = max(_backups_in(path), default=(0, path))[0] + 1
-        path /= f"{number:06}-{time.strftime('%Y%m%dT%H%M%SZ', time.gmtime())}.backup"
+        date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+        # The random part keeps two backups that begin together from replacing each other.
+        path /= f"{number:06}-{date}-{uuid.uuid4().hex[:8]}.backup"
     elif path.exists() and not path.is_file():
         raise ValueError(f"{path} is not a plain file or a folder")
     with _synced(path) as file:
-        head = _write(transport, file, folder, files)
+        head = _write(transport, file, folder, files, skip_lost)
     _confirm(transport, head, files)
 
 
@@ -121,7 +125,9 @@ def _confirm(transport: Transport, head: Json, files: bool) -> None:
         raise AllotError(e.code, message) from e
 
 
-def _write(transport: Transport, file: IO[bytes], folder: _Folder | None, files: bool) -> Json:
+def _write(
+    transport: Transport, file: IO[bytes], folder: _Folder | None, files: bool, skip_lost: bool
+) -> Json:
     head = _head(transport)
     pool = head["pool"]
 
@@ -132,9 +138,7 @@ def _write(transport: Transport, file: IO[bytes], folder: _Folder | None, files:
         return before.get("audit_mark") == head.get("audit_mark")
 
     def read(target: str) -> Json:
-        if files:
-            return objects.page(target)
-        return transport.call("GET", target, harmless_if_late=True)
+        return objects.page(target, files)
 
     with (
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
@@ -144,11 +148,11 @@ def _write(transport: Transport, file: IO[bytes], folder: _Folder | None, files:
         parts = [_save_shard(read, pool, n, archive) for n in range(1, head["shards"])]
         head = _head(transport, pool)
         parts.insert(0, _save_shard(read, pool, 0, archive, nothing_moved))
-        if objects.any_unnamed and head.keys() & {"file_hold", "has_file_store"}:
+        if files and objects.any_unnamed and head.keys() & {"file_hold", "has_file_store"}:
             raise _backup_files.old_peer()
         place = "none"
         if files and not objects.any_unnamed:
-            objects.copy_all()
+            objects.copy_all(skip_lost)
             place = "folder" if folder else "inside"
             lines = (f"{digest} {key}\n" for key, digest in sorted(objects.digests.items()))
             archive.writestr(_OBJECTS, "".join(lines))
@@ -211,17 +215,22 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None, file
             raise ValueError(f"the folder {path} has no backup")
         _, path = max(found)
     with path.open("rb") as file:
-        archive, manifest = _checked(file, path)
+        archive, manifest = _checked(file, path, files)
         begin = {"state": manifest["head"]["state"]}
         if shards is None:
             shards = range(manifest["head"]["shards"])
             begun = transport.call("POST", "/v1/restore", begin)
         else:
             begun = transport.call("POST", "/v1/refill", begin | {"shards": list(shards)})
-        head, digests = manifest["head"], _digests(archive, manifest)
-        if files and digests is not None and (digests or head.get("has_file_store")):
+        head, digests = manifest["head"], _digests(archive, manifest) if files else None
+        if digests is not None and (digests or head.get("has_file_store")):
             read = functools.partial(_object, archive, manifest, path)
             _backup_files.restore(transport, head["pool"], digests, read)
+        elif files and head.keys() & {"file_hold", "has_file_store"}:
+            warnings.warn(
+                "the backup holds no files, so its tasks need their pool's file store",
+                stacklevel=3,
+            )
         target = f"/v1/restore/{begun['backup']}"
         needed = False
         refusals = []
@@ -244,7 +253,7 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None, file
         return needed
 
 
-def _checked(file: IO[bytes], path: Path) -> tuple[zipfile.ZipFile, Json]:
+def _checked(file: IO[bytes], path: Path, files: bool) -> tuple[zipfile.ZipFile, Json]:
     try:
         archive = zipfile.ZipFile(file)
         manifest = json.loads(archive.read(_MANIFEST))
@@ -256,7 +265,8 @@ def _checked(file: IO[bytes], path: Path) -> tuple[zipfile.ZipFile, Json]:
                 sound = all(_is_sound(_next_page(pages)) for _ in range(part["pages"]))
                 if not sound or pages.read(1):
                     raise ValueError(f"a page of {part['entry']} does not match its checksum")
-        for digest in set((_digests(archive, manifest) or {}).values()):
+        digests = _digests(archive, manifest) if files else None
+        for digest in set((digests or {}).values()):
             _object(archive, manifest, path, digest)
     except (zipfile.BadZipFile, zlib.error, EOFError, LookupError, RuntimeError, ValueError) as e:
         raise ValueError(f"{path} is cut short or damaged, or is no backup: {e}") from e
@@ -278,7 +288,7 @@ def _object(archive: zipfile.ZipFile, manifest: Json, path: Path, digest: str) -
     else:
         data = archive.read(name_of(digest))
     if data is None or digest_of(data) != digest:
-        raise ValueError(f"{name_of(digest)} is missing or damaged")
+        raise ValueError(f"{name_of(digest)} is missing or damaged; files=False restores the rest")
     return data
 
 

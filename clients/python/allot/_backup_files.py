@@ -87,33 +87,33 @@ class Saver:
         self.digests: dict[str, str] = {}
         self.any_unnamed = False
 
-    def page(self, target: str) -> Json:
-        if not self.any_unnamed:
-            try:
-                asked = f"{target}{'&' if '?' in target else '?'}files=true"
-                page = self._transport.call("GET", asked, harmless_if_late=True)
-            except AllotError as error:
-                if "unknown query parameter" not in error.message:
-                    raise
-                # The peer runs 0.8.0.
-                self.any_unnamed = True
-            else:
-                for each in page["objects"]:
-                    self._due[each["need"]].add(each["key"])
-                return page
-        return self._transport.call("GET", target, harmless_if_late=True)
+    def page(self, target: str, files: bool) -> Json:
+        flag = "true" if files and not self.any_unnamed else "false"
+        try:
+            asked = f"{target}{'&' if '?' in target else '?'}files={flag}"
+            page = self._transport.call("GET", asked, harmless_if_late=True)
+        except AllotError as error:
+            if "unknown query parameter" not in error.message:
+                raise
+            # The peer runs 0.8.0.
+            self.any_unnamed = True
+            return self._transport.call("GET", target, harmless_if_late=True)
+        for each in page.get("objects", ()):
+            self._due[each["need"]].add(each["key"])
+        return page
 
-    def copy_all(self) -> None:
-        if missing := sorted(self._copy(self._due["required"])):
+    def copy_all(self, skip_lost: bool) -> None:
+        lost = sorted(self._copy(self._due["required"]))
+        if lost and not skip_lost:
             raise AllotError(
                 "not_found",
-                f"no backup was made, as the file store has lost or damaged {len(missing)} of its"
-                f" objects, such as {', '.join(missing[:_MOST_NAMED])}. Send their files again, put"
-                " them back with `allot restore --only-files`, or give files=False",
+                f"no backup was made, as the file store has lost or damaged {len(lost)} of its"
+                f" objects, such as {', '.join(lost[:_MOST_NAMED])}. Send their files again, put"
+                " them back with `allot restore --only-files`, or give skip_lost=True",
             )
-        if missing := sorted(self._copy(self._due["wanted"])):
+        if missing := sorted(self._copy(self._due["wanted"]).union(lost)):
             warnings.warn(
-                f"the backup lacks {len(missing)} objects of output or reruns' inputs, which"
+                f"the backup lacks {len(missing)} objects of files or output, which"
                 f" neither the file store nor a peer gave, such as {missing[0]}",
                 stacklevel=2,
             )

@@ -483,13 +483,16 @@ class Client:
                 return
             query["after"] = page["next"]
 
-    def backup(self, path: str | os.PathLike[str], *, files: bool = True) -> None:
+    def backup(
+        self, path: str | os.PathLike[str], *, files: bool = True, skip_lost: bool = False
+    ) -> None:
         """Saves all that the pool has accepted, with tasks' files and long output.
 
         The file appears once it is whole. A folder gains a backup, and only the objects that it
-        lacks. With `files=False` it needs no file store.
+        lacks. With `files=False` it needs no file store. It fails if the store has lost an object,
+        unless `skip_lost` is set.
         """
-        _backup.save(self._transport, Path(path), files)
+        _backup.save(self._transport, Path(path), files, skip_lost)
 
     def restore(
         self,

@@ -6,8 +6,10 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import time
 import unittest
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from allot import AllotError, Client, TaskRequest
@@ -29,6 +31,13 @@ class BackupFilesTest(unittest.TestCase):
         (self.folder / "lanes.yaml").write_text("lanes: {a: {weight: 1}}")
 
     def allot(self, *words: str, code: int = 0) -> str:
+        done = self.launch(words, code)
+        return done.stdout + done.stderr if code else done.stdout
+
+    def complaints(self, *words: str) -> str:
+        return self.launch(words, 0).stderr
+
+    def launch(self, words: tuple[str, ...], code: int) -> subprocess.CompletedProcess[str]:
         done = subprocess.run(
             [LAUNCHER, *words],
             env=self.environment,
@@ -38,7 +47,7 @@ class BackupFilesTest(unittest.TestCase):
             check=False,
         )
         self.assertEqual(done.returncode, code, done.stderr)
-        return done.stdout + done.stderr if code else done.stdout
+        return done
 
     def start(self, *options: str, store: bool = True) -> None:
         listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
@@ -62,7 +71,13 @@ class BackupFilesTest(unittest.TestCase):
         self.start(store=store)
         words = self.allot("init", "--key", "key", "--lanes", "lanes.yaml").split()
         self.environment["ALLOT_TOKEN"] = next(w for w in words if w.startswith("allot_"))
-        return self.client()
+        pool = self.client()
+        # A task that comes sooner may be declined once, and that attempt has objects too.
+        deadline = time.monotonic() + 60
+        while store and "has_file_store" not in pool._get("/v1/backup"):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+        return pool
 
     def client(self) -> Client:
         return Client(self.environment["ALLOT_URL"].split(","), self.environment["ALLOT_TOKEN"])
@@ -113,11 +128,14 @@ class BackupFilesTest(unittest.TestCase):
 
     def test_output_that_only_a_peer_has_is_saved(self) -> None:
         printer = self.found(store=False).run(TaskRequest("a", ["seq", "300000"])).id
+        flaky = ["sh", "-c", "echo try $ALLOT_ATTEMPT; [ $ALLOT_ATTEMPT = 2 ]"]
+        retried = self.client().run(TaskRequest("a", flaky, retries=1)).id
         self.allot("backup", "pool.backup")
 
         self.restore("pool.backup")
 
         self.assertEqual(self.allot("logs", printer), PRINTED)
+        self.assertEqual(self.allot("logs", retried, "--attempt", "1"), "try 1\n")
 
     def test_a_folder_gains_only_what_is_new_and_a_missing_object_is_named(self) -> None:
         pool = self.found()
@@ -149,6 +167,57 @@ class BackupFilesTest(unittest.TestCase):
         self.allot("restore", "--check", str(min(nightly.glob("*.backup"))))
         self.allot("backup", "nightly")
         self.allot("restore", "--check", "nightly")
+
+    def test_a_program_that_counts_on_the_pool_to_keep_its_files_is_refused(self) -> None:
+        pool = self.found()
+        self.collect(pool, "kept")
+        page = f"/v1/backup/{pool._get('/v1/backup')['pool']}/shards/0"
+
+        with self.assertRaisesRegex(AllotError, "upgrade the client"):
+            pool._get(page)
+        pool.backup(self.folder / "bare.backup", files=False)
+
+        self.destroy()
+        self.start()
+        self.assertIn("holds no files", self.complaints("restore", "bare.backup", "--key", "key"))
+
+    def test_backups_that_begin_together_are_all_kept(self) -> None:
+        pool = self.found()
+        nightly = self.folder / "nightly"
+        nightly.mkdir()
+
+        with ThreadPoolExecutor(8) as threads:
+            saves = [threads.submit(self.allot, "backup", "nightly") for _ in range(4)]
+            others = [threads.submit(pool.backup, nightly) for _ in range(4)]
+
+        self.assertEqual([save.exception() for save in saves], [None] * 4)
+        self.assertEqual([save.exception() for save in others], [None] * 4)
+        self.assertEqual(len(list(nightly.glob("*.backup"))), 8)
+
+    def test_one_lost_object_spoils_neither_a_restore_nor_later_backups(self) -> None:
+        pool = self.found()
+        lost, sound = self.collect(pool, "lost"), self.collect(pool, "sound")
+        self.allot("backup", "nightly/")
+        (self.folder / "nightly/objects" / lost[:2] / lost).write_text("damaged")
+        self.destroy()
+        self.start()
+
+        self.assertIn("--without-files", self.allot("restore", "nightly", "--key", "key", code=1))
+        self.allot("restore", "nightly", "--key", "key", "--without-files")
+        self.assertIn(lost, self.allot("restore", "nightly", "--only-files", code=1))
+        pool = self.client()
+        self.assertEqual(pool.files("a").read(sound, "out"), b"sound\n")
+        with self.assertRaisesRegex(ValueError, "files=False"):
+            pool.restore(self.folder / "nightly", [0])
+        with self.assertRaises(AllotError):
+            pool.restore(self.folder / "nightly", [0], files=False)
+
+        self.assertIn("--skip-lost", self.allot("backup", "java.backup", code=1))
+        self.assertIn(lost, self.complaints("backup", "java.backup", "--skip-lost"))
+        with self.assertWarnsRegex(UserWarning, lost):
+            pool.backup(self.folder / "python.backup", skip_lost=True)
+        for backup in "java.backup", "python.backup":
+            self.assertEqual(len(objects_of(self.folder / backup)), 2)
 
 
 def objects_of(backup: Path) -> set[bytes]:

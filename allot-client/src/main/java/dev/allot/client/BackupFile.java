@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -96,7 +97,6 @@ public final class BackupFile implements Closeable {
           .lines()
           .map(line -> line.split(" ", 2))
           .forEach(words -> digests.put(words[1], words[0]));
-      Parallel.forEach(List.copyOf(digests.keySet()), this::object);
     }
   }
 
@@ -115,8 +115,23 @@ public final class BackupFile implements Closeable {
 
   /** Reads all of it, and throws if it is cut short or damaged. A folder stands for its newest. */
   public static BackupFile open(Path file) throws IOException {
+    BackupFile backup = openWithObjectsUnchecked(file);
+    try {
+      Parallel.forEach(List.copyOf(backup.digests.keySet()), backup::object);
+      return backup;
+    } catch (IOException e) {
+      backup.close();
+      throw new IOException(
+          "%s is cut short or damaged: %s. `allot restore --without-files` and then `--only-files` restore the rest"
+              .formatted(file, e.getMessage()),
+          e);
+    }
+  }
+
+  /** As {@link #open}, so that a damaged object does not take the shards' rows with it. */
+  public static BackupFile openWithObjectsUnchecked(Path file) throws IOException {
     if (Files.isDirectory(file)) {
-      return open(
+      return openWithObjectsUnchecked(
           newestIn(file)
               .orElseThrow(() -> new IOException("the folder " + file + " has no backup")));
     }
@@ -145,6 +160,11 @@ public final class BackupFile implements Closeable {
   /** False if it was made without the files and long output that it names. */
   public boolean holdsFiles() {
     return manifest.files() != null && manifest.files() != Place.NONE;
+  }
+
+  /** Whether its pool had a file store, of which it holds nothing. */
+  public boolean lacksFiles() {
+    return !holdsFiles() && (head().hasFileStore() != null || head().fileHold() != null);
   }
 
   /** The digest of each of its objects, by key. */
@@ -176,14 +196,16 @@ public final class BackupFile implements Closeable {
     return name.matches() ? Long.parseLong(name.group(1)) : -1;
   }
 
+  /** The random part keeps two backups that begin together from replacing each other. */
   static Path nextIn(Path folder) throws IOException {
     long number = newestIn(folder).map(BackupFile::numberOf).orElse(0L) + 1;
     return folder.resolve(
         String.format(
             Locale.ROOT,
-            "%06d-%2$tY%2$tm%2$tdT%2$tH%2$tM%2$tSZ.backup",
+            "%06d-%2$tY%2$tm%2$tdT%2$tH%2$tM%2$tSZ-%3$.8s.backup",
             number,
-            ZonedDateTime.now(ZoneOffset.UTC)));
+            ZonedDateTime.now(ZoneOffset.UTC),
+            UUID.randomUUID()));
   }
 
   /** Returns the reader's last answer. */

@@ -57,20 +57,21 @@ final class ObjectSaver {
     due.computeIfAbsent(object.need(), _ -> new HashSet<>()).add(object.key());
   }
 
-  /** Throws if a required one is missing. */
-  void copyAll() throws IOException {
+  /** Throws if a required one is missing, unless it is to skip those. */
+  void copyAll(boolean skipsLost) throws IOException {
     for (var each : due.entrySet()) {
       Set<String> missing = copy(each.getValue());
-      if (each.getKey() == BackupObject.Need.WANTED) {
-        leftOut.addAll(missing);
-      } else if (each.getKey() == BackupObject.Need.REQUIRED && !missing.isEmpty()) {
+      if (each.getKey() == BackupObject.Need.REQUIRED && !skipsLost && !missing.isEmpty()) {
         throw new ApiException(
             ApiError.Code.NOT_FOUND,
-            "no backup was made, as the file store has lost or damaged %d of its objects: %s%s. Send their files again, put them back with `allot restore --only-files`, or give --without-files"
+            "no backup was made, as the file store has lost or damaged %d of its objects: %s%s. Send their files again, put them back with `allot restore --only-files`, or give --skip-lost to save the rest"
                 .formatted(
                     missing.size(),
                     String.join(", ", missing.stream().limit(MOST_NAMED).toList()),
                     missing.size() > MOST_NAMED ? ", and more" : ""));
+      }
+      if (each.getKey() != BackupObject.Need.OPTIONAL) {
+        leftOut.addAll(missing);
       }
     }
   }

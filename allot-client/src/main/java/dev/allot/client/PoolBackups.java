@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,6 +47,7 @@ public final class PoolBackups {
   private final Failover failover;
 
   private final boolean withFiles;
+  private final boolean skipsLost;
   private volatile @Nullable String whyNoFiles;
 
   /**
@@ -53,22 +55,28 @@ public final class PoolBackups {
    *
    * @param file null if it went to a stream
    * @param objects how many of the file store's it holds
-   * @param leftOut the keys of output and reruns' inputs that neither the store nor a peer had
+   * @param leftOut the keys of the objects that neither the store nor a peer had
    */
   public record Saved(BackupHead head, @Nullable Path file, int objects, List<String> leftOut) {}
 
   PoolBackups(Failover failover) {
-    this(failover, true);
+    this(failover, true, false);
   }
 
-  private PoolBackups(Failover failover, boolean withFiles) {
+  private PoolBackups(Failover failover, boolean withFiles, boolean skipsLost) {
     this.failover = failover;
     this.withFiles = withFiles;
+    this.skipsLost = skipsLost;
   }
 
   /** Saves and restores only what the shards hold, and so needs no file store. */
   public PoolBackups withoutFiles() {
-    return new PoolBackups(failover, false);
+    return new PoolBackups(failover, false, skipsLost);
+  }
+
+  /** Saves the rest where the file store has lost objects, and lists those as left out. */
+  public PoolBackups skippingLost() {
+    return new PoolBackups(failover, withFiles, true);
   }
 
   /**
@@ -150,7 +158,7 @@ public final class PoolBackups {
         throw ObjectSaver.oldPeer();
       }
       if (withFiles && !saver.anyUnnamed) {
-        objects.copyAll();
+        objects.copyAll(skipsLost);
         place = folder != null ? BackupFile.Place.FOLDER : BackupFile.Place.INSIDE;
         zip.putNextEntry(new ZipEntry(BackupFile.OBJECTS));
         for (var object : objects.digests.entrySet()) {
@@ -240,7 +248,7 @@ public final class PoolBackups {
    * Puts those of a backup's objects in the pool's file store that it lacks, or has damaged, and
    * returns their number. It takes a store that is empty. A restore and a refill do this
    * themselves, unless the peers have no store or another pool's, for which this fails as a
-   * conflict.
+   * conflict. It puts all sound objects before it fails for those that the backup has lost.
    */
   public int restoreFiles(BackupFile file) throws IOException {
     String pool = file.head().pool();
@@ -249,6 +257,7 @@ public final class PoolBackups {
             .gather(Gatherers.windowFixed(OBJECTS_COMPARED_AT_ONCE))
             .toList();
     int copied = 0;
+    Map<String, IOException> lost = new ConcurrentSkipListMap<>();
     for (List<String> keys : batches.isEmpty() ? List.of(List.<String>of()) : batches) {
       var asked =
           Map.of(
@@ -271,12 +280,22 @@ public final class PoolBackups {
               .toList();
       Parallel.forEach(
           missing,
-          key ->
+          key -> {
+            try {
               failover.send(
                   new Call("PUT", ObjectSaver.OBJECTS, file.object(key), ObjectSaver.HOLD, true)
                       .with("key", key)
-                      .with("pool", pool)));
+                      .with("pool", pool));
+            } catch (IOException e) {
+              lost.put(key, e);
+            }
+          });
       copied += missing.size();
+    }
+    if (!lost.isEmpty()) {
+      throw new IOException(
+          "the backup has lost %d of the %d objects that the file store lacked, and the others were put there: %s"
+              .formatted(lost.size(), copied, lost.values().iterator().next().getMessage()));
     }
     return copied;
   }

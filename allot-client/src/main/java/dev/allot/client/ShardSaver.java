@@ -88,17 +88,15 @@ final class ShardSaver {
   }
 
   private PeerReply send(Call read) {
-    if (objects != null && !anyUnnamed) {
-      try {
-        return failover.send(read.with("files", true));
-      } catch (ApiException e) {
-        if (!e.error().message().contains("unknown query parameter")) {
-          throw e;
-        }
-        anyUnnamed = true;
+    try {
+      return failover.send(read.with("files", objects != null && !anyUnnamed));
+    } catch (ApiException e) {
+      if (!e.error().message().contains("unknown query parameter")) {
+        throw e;
       }
+      anyUnnamed = objects != null;
+      return failover.send(read);
     }
-    return failover.send(read);
   }
 
   static void requireSound(byte[] part) {

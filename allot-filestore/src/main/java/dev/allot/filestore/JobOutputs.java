@@ -34,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a job's successful tasks have collected. The shards say so while the job has a
- * follower, and its record says whether a list is whole. A {@link Pin} says it for results that expired
- * before level 7 or before the follower came, and for the rerun of a follower that has ended.
+ * follower, and its record says whether a list is whole. A {@link Pin} says it for results that
+ * expired before level 7 or before the follower came, and for the rerun of a follower that has
+ * ended.
  */
 final class JobOutputs {
   /** One request may bring a job and its follower, and store them in either order. */

@@ -82,10 +82,7 @@ class TaskInputsTest extends StoreCase {
     // Sets of level 5 have no tail.
     Path old = Files.createDirectory(local.resolve("old"));
     Files.writeString(old.resolve("file"), "before");
-    String before =
-        new Packer()
-            .addContent(old)
-            .store(depot(LANE), Packer.Progress.NONE);
+    String before = new Packer().addContent(old).store(depot(LANE), Packer.Progress.NONE);
 
     Files.writeString(local.resolve("file"), "after");
     String after =

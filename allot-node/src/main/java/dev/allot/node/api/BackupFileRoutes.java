@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
@@ -93,6 +94,20 @@ final class BackupFileRoutes {
                                 view.poolConfig().lanes(),
                                 storeOf(view)),
                             Integer.MAX_VALUE)));
+  }
+
+  /** A caller that says nothing of files counts on the pool to keep them, as 0.8.0 did. */
+  static CompletableFuture<?> requireNoStore(ApiRequest request) {
+    return request
+        .pool()
+        .<BackupHead>call((api, reply) -> api.backups().head(reply))
+        .thenAccept(
+            head -> {
+              if (head.hasFileStore() != null) {
+                throw ApiException.invalid(
+                    "files: the pool no longer keeps a backup's files, so the backup must hold them; upgrade the client, or over HTTP give files=true and copy the pages' objects, or files=false to go without");
+              }
+            });
   }
 
   private static CompletableFuture<View> latestView(ApiRequest request) {
@@ -221,9 +236,11 @@ final class BackupFileRoutes {
       }
       // Where the peer is gone, the pool answers with the result's tail.
       boolean onlyTail = piece != null && piece.ended() && piece.offset() > query.offset();
+      // A result that has lost its output reads as empty, but an earlier attempt's never does.
+      boolean mayBeLost = pieces.isEmpty() && attempt == task.attempts();
       if (piece == null
           || onlyTail
-          || (piece.bytes().length == 0 && (pieces.isEmpty() || !piece.ended()))) {
+          || (piece.bytes().length == 0 && (mayBeLost || !piece.ended()))) {
         return List.of();
       }
       pieces.add(piece);

@@ -56,6 +56,10 @@ final class BackupRoutes {
     String after = PageObjects.plain(request.query("after"));
     BiConsumer<PoolApi, Reply<BackupPage>> read =
         (api, reply) -> api.backups().page(pool, shard, after, reply);
+    if (request.query("files") == null) {
+      return BackupFileRoutes.requireNoStore(request)
+          .thenCompose(_ -> request.pool().largeJson(read));
+    }
     return request.flag("files")
         ? request.pool().call(read).thenCompose(page -> files.withObjects(request, page))
         : request.pool().largeJson(read);

@@ -145,6 +145,7 @@ class OpenApiTest {
         path += "?key=lanes/1/pieces/00/" + FileSets.digest(FILES.getBytes(UTF_8));
         path += method.equals("PUT") ? "&pool=1" : "";
       }
+      path += path.equals("/v1/backup/1/shards/1") ? "?files=false" : "";
       path += path.equals("/v1/jobs/revision") ? "?lane=a&job=j" : "";
       String body =
           BODIES.getOrDefault(

@@ -5,23 +5,23 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
+import dev.allot.shard.job.JobMail;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.KeptResults;
+import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import dev.allot.shard.job.JobMail;
-import dev.allot.shard.model.Letter;
 
 /**
  * Writes a shard's {@link KeptResults}, lists them, and deletes those of jobs that are forgotten or
@@ -53,7 +53,13 @@ public final class KeptRows {
   private long era = -1;
 
   /** {@code flush} appends the open batch, so that a scan sees its rows. */
-  public KeptRows(ShardState state, ShardBatch batch, JobRows jobs, JobMail mail, Runnable flush, LongSupplier retentionMs) {
+  public KeptRows(
+      ShardState state,
+      ShardBatch batch,
+      JobRows jobs,
+      JobMail mail,
+      Runnable flush,
+      LongSupplier retentionMs) {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;

@@ -2,6 +2,7 @@ package dev.allot.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
 import dev.allot.api.JobInput;
 import dev.allot.api.Lanes;
@@ -11,7 +12,6 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.swarm.Dice;
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

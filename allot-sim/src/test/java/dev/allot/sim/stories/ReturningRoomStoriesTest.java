@@ -3,9 +3,9 @@ package dev.allot.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Peers;
-import dev.allot.env.Room;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Room;
 import dev.allot.testkit.Commands;
 import java.util.List;
 import java.util.Map;

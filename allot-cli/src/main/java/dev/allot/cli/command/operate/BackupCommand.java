@@ -31,18 +31,23 @@ public final class BackupCommand extends Subcommand {
       description = "Leave out tasks' files and long output, as while the file store is away.")
   boolean withoutFiles;
 
+  @Option(
+      names = "--skip-lost",
+      description = "Save the rest if the file store has lost some objects for good.")
+  boolean skipLost;
+
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
   @Override
   public Integer call() throws IOException {
     PoolBackups all = connection.open(host(), key.file).admin().backups();
-    PoolBackups backups = withoutFiles ? all.withoutFiles() : all;
+    PoolBackups backups = withoutFiles ? all.withoutFiles() : skipLost ? all.skippingLost() : all;
     PoolBackups.Saved saved = target.equals("-") ? saveToOutput(backups) : saveToPath(backups);
     if (!saved.leftOut().isEmpty()) {
       err()
           .println(
-              "Left out %s of output or reruns' inputs, which neither the file store nor a peer gave, such as %s."
+              "Left out %s of files or output, which neither the file store nor a peer gave, such as %s."
                   .formatted(
                       Text.count(saved.leftOut().size(), "object"),
                       Text.printable(saved.leftOut().getFirst())));

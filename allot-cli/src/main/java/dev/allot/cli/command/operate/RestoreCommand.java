@@ -66,7 +66,10 @@ public final class RestoreCommand extends Subcommand {
     if (!onlyCheck && !onlyFiles && shards.isEmpty() && key.file == null) {
       throw usage("founding a pool needs the pool key; give --key FILE");
     }
-    try (BackupFile backup = BackupFile.open(file)) {
+    try (BackupFile backup =
+        withoutFiles || onlyFiles
+            ? BackupFile.openWithObjectsUnchecked(file)
+            : BackupFile.open(file)) {
       String date = Text.time(backup.head().takenAtMs());
       if (onlyCheck) {
         out()
@@ -74,7 +77,9 @@ public final class RestoreCommand extends Subcommand {
                 "The backup of "
                     + date
                     + " is whole."
-                    + (backup.holdsFiles() ? "" : " It holds no files."));
+                    + (!backup.holdsFiles()
+                        ? " It holds no files."
+                        : withoutFiles ? " Its files were not checked." : ""));
         return OK;
       }
       PoolAdmin admin = connection.open(host(), key.file).admin();
@@ -116,6 +121,10 @@ public final class RestoreCommand extends Subcommand {
                 "Its files and output were left out, as "
                     + Text.printable(why)
                     + ". Then run `allot restore --only-files`.");
+      } else if (backup.lacksFiles() && !withoutFiles) {
+        err()
+            .println(
+                "It holds no files or long output, so its tasks need their pool's file store.");
       }
       return OK;
     }
