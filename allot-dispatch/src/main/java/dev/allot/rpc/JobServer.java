@@ -44,6 +44,10 @@ final class JobServer {
                           job ->
                               jobs.restoreChecks.allowsVerdicts(job.lane())
                                   && jobs.hasRecordOf(job.lane(), job.job()));
+          case Request.SealJobs seal ->
+              hasLanesOf(jobs, seal.jobs())
+                  && seal.jobs().stream()
+                      .allMatch(job -> jobs.restoreChecks.allowsVerdicts(job.lane()));
           case Request.ReadSuccessors read -> hasLanesOf(jobs, read.names());
           case Request.ReadWaits read -> hasLanesOf(jobs, read.names());
           case Request.CountJobs count ->
@@ -219,6 +223,12 @@ final class JobServer {
                 find.ids().stream().map(jobs.home.records::rowWithId))
             .filter(Objects::nonNull)
             .toList(),
+        jobs.ageToTellMs());
+  }
+
+  static Response seal(ShardJobs jobs, Request.SealJobs seal) {
+    return new Response.Records(
+        seal.jobs().stream().map(jobs.home.registry::seal).filter(Objects::nonNull).toList(),
         jobs.ageToTellMs());
   }
 

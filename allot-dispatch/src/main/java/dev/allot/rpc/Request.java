@@ -197,6 +197,10 @@ public sealed interface Request {
   /** Answered with {@link Response.Records}. */
   record FindJobs(long laneVersion, List<JobRef> names, List<Long> ids) implements Request {}
 
+  /** Answered with {@link Response.Records}, as they are once sealed. */
+  @Since(7)
+  record SealJobs(long laneVersion, List<JobRef> jobs) implements Request {}
+
   /** Answered with {@link Response.SuccessorsRead}. */
   record ReadSuccessors(long laneVersion, List<JobRef> names) implements Request {}
 

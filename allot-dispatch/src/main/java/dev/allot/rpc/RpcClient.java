@@ -281,7 +281,8 @@ public final class RpcClient {
       return request instanceof Request.Submit
           || request instanceof Request.FindKeys
           || request instanceof Request.OpenJobs
-          || request instanceof Request.FindJobs;
+          || request instanceof Request.FindJobs
+          || request instanceof Request.SealJobs;
     }
 
     private String silenceOf(ReplicaSet set) {

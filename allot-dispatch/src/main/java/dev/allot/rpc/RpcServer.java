@@ -155,6 +155,7 @@ public final class RpcServer {
       case Request.ApplyControl apply -> apply.laneVersion() <= lanes.version();
       case Request.ReadSuccessors read -> read.laneVersion() <= lanes.version();
       case Request.FindJobs find -> find.laneVersion() <= lanes.version();
+      case Request.SealJobs seal -> seal.laneVersion() <= lanes.version();
       case Request.ReadTraces read -> read.laneVersion() <= lanes.version();
       case Request.ListJobs list -> list.laneVersion() <= lanes.version();
       case Request.ReadWaits read -> read.laneVersion() <= lanes.version();
@@ -241,6 +242,7 @@ public final class RpcServer {
       case Request.ReadSuccessors read ->
           onceCommitted.accept(JobServer.readSuccessors(jobs, read));
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
+      case Request.SealJobs seal -> onceCommitted.accept(JobServer.seal(jobs, seal));
       case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
       case Request.Deliver mail -> onceCommitted.accept(JobServer.deliver(jobs, mail));
       case Request.ExportJobs export ->

@@ -135,6 +135,16 @@ public final class Homes {
         reply.mapping(Homes::recordsIn));
   }
 
+  /** Answers with their records as they are once sealed, under their names. */
+  public void seal(LaneTree lanes, Collection<JobRef> jobs, Reply<Map<JobRef, JobRecord>> reply) {
+    read(
+        lanes,
+        jobs,
+        some -> new Request.SealJobs(lanes.version(), some),
+        Response.Records.class,
+        reply.mapping(Homes::recordsIn));
+  }
+
   /** Answers with the job of this name, its rerun, that one's rerun and so on. */
   public void findLine(LaneTree lanes, JobRef name, Reply<List<JobRecord>> reply) {
     findLine(lanes, name, 2, reply);

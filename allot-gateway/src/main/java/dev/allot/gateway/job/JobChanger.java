@@ -355,8 +355,9 @@ public final class JobChanger {
 
     @Override
     JobControl nextControl(JobRecord job) {
-      JobControl next = super.nextControl(job);
-      return jobs.level() >= 6 ? next.asCancel(loop.wallMs()) : next;
+      // A rerun that is cut short must take the rest later, or its job could never be mended.
+      boolean forGood = jobs.level() >= 7 && job.origin() == null;
+      return super.nextControl(job).asCancel(loop.wallMs(), forGood);
     }
 
     private void cancel(

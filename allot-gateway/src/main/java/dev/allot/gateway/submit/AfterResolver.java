@@ -102,6 +102,33 @@ final class AfterResolver {
         onError);
   }
 
+  /**
+   * Seals the jobs that these names mean, and reads them anew, so that one which is found to have
+   * ended can gain no task. The request's own jobs are sealed as they are opened.
+   */
+  void seal(Set<Given> given, Runnable then, Consumer<ApiError> onError) {
+    // A request that names a missing or doubtful job is invalid, and must leave the others as they are.
+    boolean valid = given.stream().noneMatch(one -> meaningOf(one).isEmpty() || rivalOf(one) != null);
+    List<JobRef> unsealed =
+        given.stream()
+            .map(this::meaningOf)
+            .distinct()
+            .flatMap(List::stream)
+            .distinct()
+            .filter(job -> valid && !sent.containsKey(job) && !recordOf(job).isSealed())
+            .map(job -> recordOf(job).ref)
+            .toList();
+    homes.seal(
+        lanes,
+        unsealed,
+        Reply.of(
+            sealed -> {
+              records.putAll(sealed);
+              then.run();
+            },
+            onError));
+  }
+
   private ApiError unopened(JobRef sibling) {
     return new ApiError(
         ApiError.Code.UNAVAILABLE,
@@ -135,7 +162,7 @@ final class AfterResolver {
   private void learnIds(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
     Set<Long> ids = new TreeSet<>(keptIds);
     names.stream()
-        .filter(name -> idOf(name) != null && named(name).isEmpty())
+        .filter(name -> idOf(name) != null)
         .forEach(name -> ids.add(idOf(name)));
     homes.findIds(
         shardCount,
@@ -256,6 +283,15 @@ final class AfterResolver {
                         .flatMap(id -> Stream.ofNullable(byId.get(id)))
                         .filter(job -> job.job().equals(given.name().job()))
                         .toList()));
+  }
+
+  /** The job that has this text as its id, if other jobs have it as their name. */
+  @Nullable JobRef rivalOf(Given given) {
+    Long id = given.ids() == null ? idOf(given.name()) : null;
+    JobRef rival = id == null ? null : byId.get(id);
+    return rival == null || named(given.name()).isEmpty() || named(given.name()).contains(rival)
+        ? null
+        : rival;
   }
 
   boolean meansAnId(Given given) {

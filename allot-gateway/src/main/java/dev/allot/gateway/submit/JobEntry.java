@@ -45,6 +45,9 @@ final class JobEntry {
   int spareIds;
   boolean anyHeld;
 
+  /** Whether a task of the request names it. */
+  boolean followed;
+
   /** Null until its home has answered. */
   Opening.@Nullable Answer opened;
 
@@ -65,7 +68,12 @@ final class JobEntry {
   }
 
   boolean mayBeEntered() {
-    return mayBeOpen || job().id() != JobRef.UNRECORDED;
+    return mayBeOpen || (job().id() != JobRef.UNRECORDED && !closed());
+  }
+
+  /** Whether it is sealed, and only answers resends. */
+  boolean closed() {
+    return opened != null && opened.closed() != null;
   }
 
   Opening opening(Opening.@Nullable Rerun rerun, int level) {
@@ -79,7 +87,8 @@ final class JobEntry {
         rerun,
         level >= 6 ? Boolean.valueOf(anyHeld) : null,
         !images.isEmpty() && (siblings.isEmpty() || hasHadItsTurn) ? new TreeMap<>(images) : null,
-        spareIds == 0 ? null : spareIds);
+        spareIds == 0 ? null : spareIds,
+        followed ? true : null);
   }
 
   /** Only the first answer tells how the job was before this request. */

@@ -196,6 +196,13 @@ public final class RequestJobs {
    */
   public void open(String visible, int shardCount, Runnable then, Consumer<ApiError> onError) {
     ListMultimap<String, JobRef> byName = Multimaps.index(entries.keySet(), JobRef::job);
+    for (Collection<JobRef> same : byName.asMap().values()) {
+      // A job from an earlier level is still rerun in all its lanes.
+      if (same.size() > 1 && level >= 7 && rerun == null) {
+        onError.accept(inSeveralLanes(List.copyOf(same)));
+        return;
+      }
+    }
     entries.forEach(
         (name, entry) ->
             entry.siblings =
@@ -212,7 +219,33 @@ public final class RequestJobs {
       names.addAll(member.named(member.spec.job().awaited()));
       member.inputs().forEach(input -> names.add(member.sourceOf(input)));
     }
-    resolver.resolve(names, () -> findWaitsFrom(0, resolver, then, onError), onError);
+    Runnable findWaits = () -> findWaitsFrom(0, resolver, then, onError);
+    if (level < 7 || names.isEmpty()) {
+      resolver.resolve(names, findWaits, onError);
+      return;
+    }
+    resolver.resolve(
+        names,
+        () -> {
+          for (Given name : names) {
+            resolver.meaningOf(name).stream()
+                .map(entries::get)
+                .filter(Objects::nonNull)
+                .forEach(entry -> entry.followed = true);
+          }
+          resolver.seal(names, findWaits, onError);
+        },
+        onError);
+  }
+
+  private ApiError inSeveralLanes(List<JobRef> same) {
+    return new ApiError(
+        ApiError.Code.INVALID,
+        "job: '%s' is in the lanes %s and %s, but a job has one lane; give each lane's tasks a name of their own, and have followers name them all"
+            .formatted(
+                same.get(0).job(),
+                lanes.get(same.get(0).lane()).path(),
+                lanes.get(same.get(1).lane()).path()));
   }
 
   private void findWaitsFrom(
@@ -272,6 +305,12 @@ public final class RequestJobs {
           member.problem =
               "%s: there is no job '%s', or its results have expired; send that job first"
                   .formatted(kind.field, name.name().job());
+        }
+        JobRef rival = resolver.rivalOf(name);
+        if (rival != null) {
+          member.problem =
+              "%s: '%s' is both a job's name and the id of job '%s'; write id:ID for the one that you mean"
+                  .formatted(kind.field, name.name().job(), rival.job());
         }
         // A lane that is done may be extended while the task waits for another.
         if (!meaning.stream().allMatch(job -> resolver.isDone(job, kind))) {
@@ -477,7 +516,8 @@ public final class RequestJobs {
   private void noteRefusals() {
     for (JobEntry entry : entries.values()) {
       ApiError refusal = entry.opened == null ? null : entry.opened.refusal();
-      boolean noteMatters = !entry.siblings.isEmpty() || !entry.parts.isEmpty();
+      boolean noteMatters =
+          !entry.closed() && (!entry.siblings.isEmpty() || !entry.parts.isEmpty());
       if (refusal != null && noteMatters && lanes.get(entry.name.lane()).open()) {
         unopened.putIfAbsent(entry.name.job(), refusal);
       }

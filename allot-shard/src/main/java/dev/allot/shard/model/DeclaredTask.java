@@ -51,12 +51,15 @@ public record DeclaredTask(@Nullable String key, long digest) {
   }
 
   /** As a gap lists it once it is known to be in conflict. */
-  public DeclaredTask withKeyTaken() {
-    return knownByContent() ? this : new DeclaredTask(TAKEN + key, digest);
+  public DeclaredTask withKeyTaken(int level) {
+    return knownByContent(level) ? this : new DeclaredTask(TAKEN + key, digest);
   }
 
-  /** Whether a later task with the same content is its resend, whatever the key. */
-  public boolean knownByContent() {
-    return key == null || key.startsWith(MADE_UP);
+  /**
+   * Whether a later task with the same content is its resend, whatever the key. From level 7 that
+   * needs a task which cannot come under its own, since an identical one could be another.
+   */
+  public boolean knownByContent(int level) {
+    return key == null || key.startsWith(level >= 7 ? TAKEN : MADE_UP) || wasImported();
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param priority null leaves its tasks their own
  * @param cancelledIn the version that the last cancel left
  * @param cancelledAtMs the pool's date at that cancel
+ * @param closed true if the cancel is for good, so that it also ends tasks that were on their way
  */
 public record JobControl(
     long version,
@@ -21,9 +22,10 @@ public record JobControl(
     long releasedIn,
     @Nullable Integer priority,
     @Since(6) @Nullable Long cancelledIn,
-    @Since(6) @Nullable Long cancelledAtMs) {
+    @Since(6) @Nullable Long cancelledAtMs,
+    @Since(7) @Nullable Boolean closed) {
 
-  public static final JobControl NONE = new JobControl(0, false, 0, null, null, null);
+  public static final JobControl NONE = new JobControl(0, false, 0, null, null, null, null);
 
   /** Its version is above both this one's and {@code floor}. */
   public JobControl with(JobChange change, long floor) {
@@ -34,11 +36,13 @@ public record JobControl(
         Boolean.FALSE.equals(change.held()) ? next : releasedIn,
         change.priority() != null ? change.priority() : priority,
         cancelledIn,
-        cancelledAtMs);
+        cancelledAtMs,
+        closed);
   }
 
-  public JobControl asCancel(long dateMs) {
-    return new JobControl(version, held, releasedIn, priority, version, dateMs);
+  public JobControl asCancel(long dateMs, boolean forGood) {
+    return new JobControl(
+        version, held, releasedIn, priority, version, dateMs, forGood ? Boolean.TRUE : closed);
   }
 
   public boolean cancelledSince(JobControl earlier) {

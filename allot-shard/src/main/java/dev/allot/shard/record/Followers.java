@@ -44,6 +44,10 @@ public final class Followers {
 
   public void receive(int shard, Letter.Follow follow) {
     JobRecord record = records.find(follow.on().ref());
+    if (record != null) {
+      // A restore may have forgotten the seal, and a follower from level 6 never set one.
+      records.seal(record);
+    }
     Letter.Verdict verdict = verdictOn(record, follow);
     if (record == null || verdict != null) {
       mail.post(shard, requireNonNull(verdict));

@@ -142,6 +142,9 @@ public final class JobHome {
     JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
     if (record != null && record.control.version() == expected) {
       record.control = next;
+      // The upgrade may have finished between the steps of a cancel.
+      record.cancelled |= next.closed() != null;
+      record.sealed |= next.closed() != null;
       record.noneSentHeld |= level >= 6 && next.releasedIn() == next.version();
       records.save(record);
       spreadControl(record);

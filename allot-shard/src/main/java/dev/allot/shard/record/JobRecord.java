@@ -125,7 +125,7 @@ public final class JobRecord {
   /** The request but for which that would hold. It may turn out to be a resend. */
   @Nullable Long heldOnlyBy;
 
-  /** Whether it is known to have been sent nothing since it first ended. */
+  /** Whether it is known to have been sent nothing since a wait for it could have been met. */
   boolean neverExtended;
 
   /** Whether a restore has made it unfinished again, and it has been sent nothing since. */
@@ -136,6 +136,9 @@ public final class JobRecord {
 
   /** How many of its home's ids just below its own were kept for it. */
   int spareIds;
+
+  /** Whether something depends on it: a task has named it, or it was rerun or cancelled. */
+  boolean sealed;
 
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
@@ -179,6 +182,7 @@ public final class JobRecord {
     successUndone = Boolean.TRUE.equals(row.successUndone());
     images.putAll(requireNonNullElse(row.images(), Map.of()));
     spareIds = requireNonNullElse(row.spareIds(), 0);
+    sealed = Boolean.TRUE.equals(row.sealed());
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -218,7 +222,8 @@ public final class JobRecord {
         neverExtended ? true : null,
         successUndone ? true : null,
         imagesOrNull(),
-        spareIdsOrNull());
+        spareIdsOrNull(),
+        sealed ? true : null);
   }
 
   public @Nullable Integer spareIdsOrNull() {
@@ -233,6 +238,23 @@ public final class JobRecord {
     if (images.size() < MOST_IMAGES) {
       images.putIfAbsent(name, digest);
     }
+  }
+
+  public boolean isSealed() {
+    return sealed;
+  }
+
+  /** Why it takes no new task, or null. What its senders have declared may still come. */
+  @Nullable String whyClosed() {
+    if (!sealed) {
+      return null;
+    }
+    if (cancelled) {
+      return "was cancelled, and takes no new task; rerun it, or use another name";
+    }
+    return whole() || abandoned
+        ? "is sealed, as a task follows it or it was rerun, and takes no new task; use another name, or send followers last"
+        : null;
   }
 
   public List<JobRef> siblings() {

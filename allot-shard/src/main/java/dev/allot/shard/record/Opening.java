@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaited the jobs that its tasks wait for, by name
  * @param anyHeld whether some of its tasks are sent held; null if that is not known
  * @param images by name, the digests that were chosen for its tasks' images; null if none
+ * @param seals true if a task of the same request follows the job
  */
 public record Opening(
     JobRef name,
@@ -31,7 +32,8 @@ public record Opening(
     @Nullable Rerun rerun,
     @Since(6) @Nullable Boolean anyHeld,
     @Since(6) @Nullable Map<String, String> images,
-    @Since(6) @Nullable Integer spareIds) {
+    @Since(6) @Nullable Integer spareIds,
+    @Since(7) @Nullable Boolean seals) {
 
   /**
    * Says that the tasks repeat another job's.
@@ -55,6 +57,7 @@ public record Opening(
    * @param partsBefore the parts that were open already, and that the request names or closes
    * @param refusal why the job takes no new task; a resend may still get its id
    * @param images those that all the job's tasks must have
+   * @param closed true if the refusal is for its seal, so that the request was not entered
    */
   public record Answer(
       JobRef job,
@@ -64,8 +67,23 @@ public record Opening(
       List<String> partsBefore,
       @Nullable ApiError refusal,
       JobControl control,
-      @Since(6) @Nullable Map<String, String> images) {
+      @Since(6) @Nullable Map<String, String> images,
+      @Since(7) @Nullable Boolean closed) {
     Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
+      this(job, mayCloseCycle, parts, refusal, null);
+    }
+
+    static Answer ofClosed(JobRecord job, String why) {
+      var refusal = new ApiError(ApiError.Code.CONFLICT, "job: '" + job.ref.job() + "' " + why);
+      return new Answer(job, false, List.of(), refusal, true);
+    }
+
+    private Answer(
+        JobRecord job,
+        boolean mayCloseCycle,
+        List<String> parts,
+        @Nullable ApiError refusal,
+        @Nullable Boolean closed) {
       this(
           job.ref,
           job.id,
@@ -74,7 +92,8 @@ public record Opening(
           parts,
           refusal,
           job.control,
-          job.imagesOrNull());
+          job.imagesOrNull(),
+          closed);
     }
   }
 }

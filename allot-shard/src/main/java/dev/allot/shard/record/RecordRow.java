@@ -42,7 +42,8 @@ public record RecordRow(
     @Since(6) @Nullable Boolean neverExtended,
     @Since(6) @Nullable Boolean successUndone,
     @Since(6) @Nullable Map<String, String> images,
-    @Since(6) @Nullable Integer spareIds) {
+    @Since(6) @Nullable Integer spareIds,
+    @Since(7) @Nullable Boolean sealed) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same

@@ -322,7 +322,15 @@ public final class RecordStore {
       long most =
           Longs.max(tasks, before == null ? 0 : before.tasks(), all == null ? 0 : all.tasks());
       origin.mend = RecordRow.Mend.by(rerun, most, all);
+      origin.sealed |= state.level >= 7;
       save(origin);
+    }
+  }
+
+  void seal(JobRecord record) {
+    if (!record.sealed && state.level >= 7) {
+      record.sealed = true;
+      save(record);
     }
   }
 

@@ -78,6 +78,13 @@ public final class Registry {
 
   public Opening.Answer open(long request, Opening opening) {
     JobRecord known = records.named(opening.name());
+    // A rerun takes the tasks that it repeats, and an opening that is repeated keeps its answer.
+    if (known != null && opening.rerun() == null && !known.gaps.containsKey(request)) {
+      String why = known.whyClosed();
+      if (why != null) {
+        return Opening.Answer.ofClosed(known, why);
+      }
+    }
     ApiError refusal = refusalOf(request, opening, known);
     if (refusal != null || (known == null && onlyCloses(opening))) {
       return new Opening.Answer(
@@ -96,8 +103,10 @@ public final class Registry {
         opening.parts().stream().flatMap(part -> openPartsMeant(request, record, part)).toList();
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
-    record.neverExtended = state.level >= 6 && record.endings == 0;
+    // A seal keeps a job from growing behind a follower, so what it gains before one does no harm.
+    record.neverExtended = record.endings == 0 || (state.level >= 7 && record.neverExtended);
     record.successUndone = false;
+    record.sealed |= Boolean.TRUE.equals(opening.seals());
     if (!Boolean.FALSE.equals(opening.anyHeld())) {
       record.heldOnlyBy = record.noneSentHeld ? Long.valueOf(request) : null;
     }
@@ -393,7 +402,7 @@ public final class Registry {
               for (DeclaredTask task : tasks) {
                 if (keys.contains(task.firstKey())) {
                   arrived.add(task.digest());
-                } else if (!task.knownByContent()
+                } else if (!task.knownByContent(state.level)
                     || met.add(task.digest(), 1) >= later.count(task.digest())) {
                   rest.add(task);
                 }
@@ -428,7 +437,7 @@ public final class Registry {
               RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
               List<DeclaredTask> noted =
                   tasks.stream()
-                      .map(task -> conflicts.contains(task) ? task.withKeyTaken() : task)
+                      .map(task -> conflicts.contains(task) ? task.withKeyTaken(state.level) : task)
                       .toList();
               if (!noted.equals(tasks)) {
                 records.setGap(record, request, gap.stage(), gap.size(), noted);
@@ -499,11 +508,21 @@ public final class Registry {
     }
   }
 
+  /** Answers with the record, or null if there is none. */
+  public @Nullable RecordRow seal(JobRef job) {
+    JobRecord record = records.find(job);
+    if (record != null) {
+      records.seal(record);
+    }
+    return record == null ? null : record.row();
+  }
+
   /** Ends the wait for tasks that were never sent. */
   public void cancel(JobRef name) {
     JobRecord record = records.named(name);
     if (record != null) {
       record.cancelled = true;
+      record.sealed |= state.level >= 7;
       if (record.ref.livesIn(state.lanes) && checks.lookFor(record, maybeStored(record)) > 0) {
         // They may all be stored. Each shard says so before it answers the recount.
         records.recount(record);

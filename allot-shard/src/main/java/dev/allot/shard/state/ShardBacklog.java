@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import dev.allot.api.Submission;
 import dev.allot.lane.Lane;
+import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.KeyRow;
 import dev.allot.shard.model.NewTask;
 import dev.allot.shard.model.QueueKey;
@@ -150,6 +151,11 @@ public final class ShardBacklog {
     }
     if (queue != null && queue.cancelling) {
       return "job " + key.job() + " is still being cancelled; wait, or use another name";
+    }
+    JobControl control =
+        queue != null ? queue.control : JobRows.control(batch, key.jobIn(lane.serial()));
+    if (control.closed() != null) {
+      return "job " + key.job() + " was cancelled, and takes no new task";
     }
     String limit = limitReached(lane, key);
     return limit == null || mustMakeRoom(task)

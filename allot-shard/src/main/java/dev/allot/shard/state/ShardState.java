@@ -372,7 +372,7 @@ public final class ShardState {
     if (control.version() > queue.control.version()) {
       hold(queue, 1);
       if (control.cancelledSince(queue.control)
-          && mayHaveForgottenRunOf(new TaskRef(queue.id, 0))
+          && (control.closed() != null || mayHaveForgottenRunOf(new TaskRef(queue.id, 0)))
           && queue.unfinished() > 0) {
         onForgottenCancel.accept(queue);
       }
@@ -382,7 +382,9 @@ public final class ShardState {
     }
   }
 
-  /** The action is told of a queue whose job was cancelled in the time that the shard has lost. */
+  /**
+   * The action is told of a queue that a cancel has missed: in lost time, or as it was on its way.
+   */
   public void onForgottenCancel(Consumer<TaskQueue> action) {
     onForgottenCancel = action;
   }

@@ -124,6 +124,11 @@ public final class JobCheck implements Observer {
   /** Once all have their results: a task ran if, and only if, all before it succeeded. */
   public void checkAtRest() {
     for (TaskStory story : byJob.values()) {
+      if (story.shutOut()) {
+        JOB_ORDER.require(
+            !saidToSucceed.contains(story.request().job()), "its job succeeded without %s", story);
+        continue;
+      }
       boolean due =
           !lacksItsItem(story.request())
               && awaitedBy(story.request()).stream()
@@ -167,7 +172,7 @@ public final class JobCheck implements Observer {
   }
 
   private static boolean isNoFailure(TaskStory story) {
-    return ended(story, Task.State.SUCCEEDED) || requireNonNull(story.outcome).wasSkipped();
+    return ended(story, Task.State.SUCCEEDED) || (!story.shutOut() && requireNonNull(story.outcome).wasSkipped());
   }
 
   /** A job that is cancelled while it is being sent ends the wait, though the rest may yet come. */
@@ -183,7 +188,7 @@ public final class JobCheck implements Observer {
   }
 
   private static boolean ended(TaskStory story, Task.State state) {
-    return requireNonNull(story.outcome).state() == state;
+    return !story.shutOut() && requireNonNull(story.outcome).state() == state;
   }
 
   private List<TaskStory> awaitedBy(TaskRequest request) {

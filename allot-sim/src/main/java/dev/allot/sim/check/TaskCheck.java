@@ -41,6 +41,7 @@ public final class TaskCheck {
   private final Table<TaskStory, String, TaskStory> namesakes = HashBasedTable.create();
 
   private final Set<JobName> cancelledJobs = new HashSet<>();
+  private final Set<JobName> closedJobs = new HashSet<>();
   private final Set<JobName> jobsCutShort = new HashSet<>();
   private final SetMultimap<TaskStory, String> jobsShortWhenSent = HashMultimap.create();
   private final Set<String> jobsWithOpenParts = new HashSet<>();
@@ -118,6 +119,11 @@ public final class TaskCheck {
     }
   }
 
+  /** A cancel that names a revision, and so may keep later tasks out, but not cancel them. */
+  public void closeAsked(String lane, String job) {
+    closedJobs.add(new JobName(lane, job));
+  }
+
   public void partOpened(String job) {
     jobsWithOpenParts.add(job);
   }
@@ -144,7 +150,12 @@ public final class TaskCheck {
         stored.toldAccepted = true;
       }
       case DUPLICATE -> acknowledged(story, requireNonNull(answer.id()));
-      case REFUSED -> refused(story);
+      case REFUSED -> {
+        refused(story);
+        if (requireNonNull(answer.error()).code() == ApiError.Code.CONFLICT) {
+          shutOut(story, answer.error());
+        }
+      }
       case CONFLICT -> throw ONE_RESULT.broken("%s conflicts with itself", story);
       case UNKNOWN -> {}
     }
@@ -154,6 +165,18 @@ public final class TaskCheck {
     story.sendsNotRefused--;
     DURABILITY.require(
         story.mayBeStored() || story.id == null, "%s was refused, but stored", story);
+  }
+
+  /** No sender here adds to a job beyond what it has declared, so only a cancel can close one. */
+  private void shutOut(TaskStory story, ApiError error) {
+    PROGRESS.require(
+        cancelledJobs.contains(jobOf(story)) || closedJobs.contains(jobOf(story)), "%s got %s, though nobody cancelled", story, error);
+    story.shutOut = true;
+  }
+
+  /** A request was invalid for having a job in several lanes. */
+  public void spansLanes(Send send) {
+    send.batch().forEach(this::refused);
   }
 
   /** A request was invalid for want of a lane. */

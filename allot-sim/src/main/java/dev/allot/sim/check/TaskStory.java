@@ -32,6 +32,9 @@ public final class TaskStory {
   /** Since it was last sent, a send has proved invalid for want of its lane. */
   boolean laneIsGone;
 
+  /** A send was refused for good, as its job had been cancelled. */
+  boolean shutOut;
+
   /** The epoch in which the latest such send left. */
   long deniedSinceEpoch = NEVER_DENIED;
 
@@ -74,7 +77,22 @@ public final class TaskStory {
 
   /** Whether its sender has reason to expect a result. */
   public boolean expected() {
-    return mayBeStored() && (seenToExist() || !laneIsGone);
+    return mayBeStored() && (seenToExist() || !(laneIsGone || shutOut));
+  }
+
+  /** Whether its job was cancelled before it came, so that its sender has given up. */
+  public boolean shutOut() {
+    return shutOut && !seenToExist();
+  }
+
+  /** Whether its sender has a final answer. */
+  public boolean answered() {
+    return id() != null || shutOut();
+  }
+
+  /** Whether no result is still to be seen. */
+  public boolean over() {
+    return outcome != null || shutOut();
   }
 
   @Override

@@ -101,8 +101,8 @@ final class LateRepeats {
           this::sendTasks,
           () -> setHeld(false),
           () -> setHeld(true),
-          this::cancel,
-          closeByHand,
+          dice.chance(0.5) ? this::cancel : this::next,
+ closeByHand,
           () -> openPart("second"),
           this::sendTasks,
           this::passOnWhatWasKept,
@@ -143,6 +143,9 @@ final class LateRepeats {
     private void awaitAcceptance() {
       if (sent.stream().allMatch(story -> story.id() != null)) {
         next();
+      } else if (sent.stream().allMatch(TaskStory::answered)) {
+        // From level 7 a cancel is for good, so there is no later work that a copy could touch.
+        ended++;
       } else {
         pool.world().afterMs(50, this::awaitAcceptance);
       }
@@ -156,6 +159,7 @@ final class LateRepeats {
 
     private void cancel() {
       sent.forEach(tasks::cancelAsked);
+ tasks.closeAsked(lane, job);
       change((api, revision, reply) -> api.cancelJob(lane, job, revision, reply));
     }
 

@@ -63,7 +63,7 @@ final class Pipelines {
 
   /** Starts a chain, unless too much of the earlier ones is left. */
   void start() {
-    if (stories.stream().filter(story -> story.outcome() == null).count() > MOST_UNFINISHED) {
+    if (stories.stream().filter(story -> !story.over()).count() > MOST_UNFINISHED) {
       return;
     }
     List<List<TaskStory>> chain = new ArrayList<>();
@@ -85,7 +85,7 @@ final class Pipelines {
 
   /** Whether the pool has every task, and has said of every job that it has ended. */
   boolean allAccepted() {
-    return unended == 0 && stories.stream().allMatch(story -> story.id() != null);
+    return unended == 0 && stories.stream().allMatch(TaskStory::answered);
   }
 
   /** A recent task that the pool has, or null. */
@@ -139,7 +139,7 @@ final class Pipelines {
     if (inPart) {
       submitter.partsByJob().put(name, new OpenPart(lane, name, "all", null, null));
       tasks.partOpened(name);
-      once(() -> job.stream().allMatch(story -> story.id() != null), () -> close(lane, name));
+      once(() -> job.stream().allMatch(TaskStory::answered), () -> close(lane, name));
     }
     if (sentHeld) {
       holds.willBeSentHeld(name);
@@ -147,7 +147,7 @@ final class Pipelines {
           job,
           () ->
               holds.releaseUntil(
-                  () -> job.stream().allMatch(story -> story.id() != null), lane, name));
+                  () -> job.stream().allMatch(TaskStory::answered), lane, name));
     } else if (dice.chance(0.3)) {
       onceKnown(job, () -> holds.holdForAWhile(lane, name));
     }
@@ -173,7 +173,7 @@ final class Pipelines {
       unended--;
       return;
     }
-    boolean allSeen = job.stream().allMatch(story -> story.outcome() != null);
+    boolean allSeen = job.stream().allMatch(TaskStory::over);
     dice.oneOf(pool.hosts())
         .<List<Job>>call(
             (api, reply) -> api.jobs(lane, name, reply),
@@ -205,7 +205,7 @@ final class Pipelines {
     } else {
       // Few other cancels come too late to stop any task, and only those must spare a follower.
       once(
-          () -> job.stream().allMatch(story -> story.outcome() != null),
+          () -> job.stream().allMatch(TaskStory::over),
           () -> {
             cancelJobOf.accept(job.getFirst().request());
             world.afterMs(dice.logBetween(1, LONGEST_GAP_MS), () -> send(rest, joined));

@@ -10,7 +10,9 @@ import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
 import dev.allot.sim.pool.SimulatedPool;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import com.google.common.collect.Multimaps;
 import java.util.Map;
 import java.util.Objects;
 
@@ -31,7 +33,7 @@ record SwarmSubmitter(
     TaskCheck.Send send = check.sent(batch);
     List<TaskRequest> requests = batch.stream().map(TaskStory::request).toList();
     Reply<List<Submission>> answer =
-        Reply.of(answers -> answered(batch, answers), error -> failed(send, error));
+        Reply.of(answers -> answered(batch, answers), error -> failed(send, error, insist));
     List<OpenPart> parts =
         requests.stream()
             .map(task -> partsByJob.get(task.job()))
@@ -49,19 +51,31 @@ record SwarmSubmitter(
     }
   }
 
-  private void failed(TaskCheck.Send send, ApiError error) {
-    if (error.code() == ApiError.Code.INVALID && error.message().contains("guest")) {
+  private void failed(TaskCheck.Send send, ApiError error, boolean insist) {
+    if (error.message().contains("a job has one lane") && spansLanes(send.batch())) {
+      check.spansLanes(send);
+      Multimaps.index(send.batch(), story -> story.request().lane()).asMap().values()
+          .forEach(inLane -> send(List.copyOf(inLane), insist));
+    } else if (error.code() == ApiError.Code.INVALID && error.message().contains("guest")) {
       check.invalid(send, error);
     } else {
       Teams.expectUnavailable(error);
     }
   }
 
+  private static boolean spansLanes(List<TaskStory> batch) {
+    Map<String, String> laneOfJob = new HashMap<>();
+    return batch.stream()
+        .map(TaskStory::request)
+        .filter(task -> task.job() != null)
+        .anyMatch(task -> !laneOfJob.computeIfAbsent(task.job(), _ -> task.lane()).equals(task.lane()));
+  }
+
   /** A guest lane may be gone, which fails a whole request, so its tasks are resent alone. */
   private void resend(List<TaskStory> batch, boolean insist) {
     List<TaskStory> together = new ArrayList<>();
     for (TaskStory story : batch) {
-      if (story.id() != null || !(insist || story.expected())) {
+      if (story.answered() || !(insist || story.expected())) {
         continue;
       }
       if (Admin.isGuest(story.request().lane())) {

@@ -75,6 +75,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFailureCancelsAllThatFollowsAtOnceAndSaysWhy() {
     stage.submit(3, task("a", "compile", 600_000).build());
     String victim = submit(task("a", "compile", 600_000));
@@ -94,6 +95,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void soDoesTheFailureOfATaskThatJoinsTheJobLater() {
     // Each key picks a shard, and only the one with the long task is still listened to.
     for (String key : List.of("w", "x", "y", "z")) {
@@ -110,6 +112,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void eachLinkWaitsForWhatWasSentBeforeItOrWithIt() {
     stage.submit(1, task("a", "compile", 1_000).build());
     stage.submit(20, link("a", "compile").build());
@@ -173,6 +176,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aCycleIsRefusedAndStoresNothing() {
     TaskRequest first = task("a", "x", 10).after(List.of("y")).build();
     assertFails(
@@ -223,6 +227,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aLateLinkIsCancelledByAnExpiredFailureInAnotherLaneOfItsJob() {
     keepResultsFor("10s");
     cancel(
@@ -423,6 +428,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRequestWithOneJobInTwoLanesIsWaitedForInBoth() {
     stage.submit(
         List.of(
@@ -442,6 +448,7 @@ class AfterStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void ofTwoRequestsThatCloseACycleAtOneMomentOneIsRefused() {
     submit(task("a", "x", 8_000));
     submit(task("a", "y", 8_000));

@@ -266,6 +266,7 @@ class BackupStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aJobOfWhichOnlyOneLaneWasSavedIsUnknown() {
     Stage stage = PipelineStage.open();
     Consumer<String> send =
@@ -297,6 +298,7 @@ class BackupStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aJobThatWasExtendedInOnlySomeOfItsLanesDoesNotSucceed() {
     Stage stage = PipelineStage.open();
     List<String> jobs = IntStream.range(0, 64).mapToObj(i -> "joint" + i).toList();
@@ -322,6 +324,7 @@ class BackupStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRequestThatReachedOnlyOneLaneLeavesNoDoubtOnceItIsSentAgain() {
     Stage stage = withLanesApart();
     List<String> jobs = IntStream.range(0, 16).mapToObj(i -> "joint" + i).toList();
@@ -346,6 +349,7 @@ class BackupStoriesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  @AtLevel6
   void aJobOfWhichARefillHasLostALaneDoesNotSucceed(int savedRequests) {
     Stage stage = withLanesApart();
     List<String> jobs = IntStream.range(0, 64).mapToObj(i -> "joint" + i).toList();

@@ -46,6 +46,7 @@ class BrokenRequestStoriesTest {
   private final Stage stage = new Stage(4, LANES, peers(16, 4));
 
   @Test
+  @AtLevel6
   void keylessTasksThatAreRefusedSeveralTimesAreMissedOnce() {
     List<TaskRequest> left = frames("small", 0, 20);
     while (!left.isEmpty()) {
@@ -78,6 +79,7 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void theKeylessRequestsOfAPeerThatDiedMayComeAgainInAnyOrder() {
     List<List<TaskRequest>> requests =
         IntStream.range(0, 10).mapToObj(i -> frames("a", 2 * i, 2)).toList();
@@ -89,6 +91,7 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aKeylessRequestMayOutliveSeveralPeers() {
     dieAfterOpening(List.of(frames("a", 0, 3)));
     dieAfterOpening(List.of(frames("a", 0, 3)));
@@ -99,6 +102,7 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aResendUnderNewKeysCountsThoughItsOwnPeerDies() {
     dieAfterOpening(List.of(keyed("auto-first", frames("a", 0, 3))));
 
@@ -109,6 +113,7 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRequestThatStoresNothingGivesItsJobNoSibling() {
     TaskRequest first = inJob("a", "frames").toBuilder().key("k").sleepMs(3_000L).build();
     stage.submit(List.of(first));
@@ -121,6 +126,7 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFollowerDoesNotPassOverALaneWhoseRecordIsYetToBeOpened() {
     List<TaskRequest> both =
         List.of(
@@ -147,6 +153,7 @@ class BrokenRequestStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  @AtLevel6
   void aFollowerWaitsForALaneThatIsExtendedAfterItHadSucceeded(boolean peerDies) {
     TaskRequest slow = inJob("a", "frames").toBuilder().sleepMs(3_000L).build();
     stage.submit(List.of(slow, inJob("small", "frames")));
@@ -241,6 +248,7 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRemovedLaneStaysWhileItsJobCanBeCancelled() {
     stage.send(frames("a", 0, 1), new OpenPart("b", "frames", "p", null, null));
     String follower = follow("a");

@@ -197,6 +197,7 @@ class DiskStoriesTest {
   @ParameterizedTest
   @EnumSource(names = {"LOW", "SHORT", "SCARCE", "RESERVE"})
   @Tag("sweep")
+  @AtLevel6
   void aLargeJobsCancelIsAnsweredAtOnceOnATightDiskAndOutlastsItsOwners(Room room) {
     Stage stage = stage(3);
     stage.world.machines().forEach(machine -> machine.disk().setMarginBytes(64 << 20));
@@ -227,6 +228,7 @@ class DiskStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aCancelThatSlowDisksDrawOutIsAnsweredInTimeAndTakesNoLaterTaskWithIt() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 0));
     IntStream.range(0, 20).forEach(_ -> stage.submit(1_000, Stage.inJob("a", "j")));

@@ -50,6 +50,7 @@ class ExpiredNameStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void anOldJobOfTwoLanesDoesNotJoinANewOneOfTwoOthers() {
     followUntilExpired(List.of(failing("a"), build("b")));
     stage.submit(List.of(build("c"), build("d")));
@@ -61,6 +62,7 @@ class ExpiredNameStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void norDoesItStandForALaneThatTheNewOneLacks() {
     followUntilExpired(List.of(build("a"), build("b")));
 

@@ -110,6 +110,7 @@ class FalseSuccessStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @AtLevel6
   void theFollowerOfAnAbsentItemIsRerunOnceThatHasCome(boolean rerunBefore) {
     send((rerunBefore ? tooSlow("fetch") : quick("fetch")).key("fetch:1"));
     send(quick("parse").key("parse:2").afterEach("fetch"));
@@ -168,6 +169,7 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aCleanUpWaitsForARerunThoughTheJobFailsAnew() {
     send(tooSlow("work"));
     mend("a", "work");
@@ -197,6 +199,7 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void oneSkippedLaneSkipsNoFollower() {
     send(quick("probe"));
     send(quick("work"), quick("work").lane("b").afterFailure(List.of("probe")));
@@ -219,6 +222,7 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void rerunsThatWereMadeLaneByLaneAreOneJob() {
     send(quick("build").hold(true), tooSlow("build").lane("b"));
     cancel(stage, "build");
@@ -233,6 +237,7 @@ class FalseSuccessStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @AtLevel6
   void aLaneThatExpiresAndComesBackIsNotMissed(boolean followedAfterItExpired) {
     keepResultsFor20s();
     send(sleep("work", 80_000), quick("work").lane("b"));
@@ -248,6 +253,7 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFailedLaneStaysWhileAnothersRerunIsUnderWay() {
     keepResultsFor20s();
     send(tooSlow("build"), tooSlow("build").lane("b").sleepMs(100_000L));
@@ -262,6 +268,7 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aLaneThatGetsNoTaskCancelsNoFollower() {
     stage.send(
         List.of(quick("work").build()),

@@ -28,6 +28,7 @@ class FileStoriesTest {
           Stage.peers(1, 2, "rare"));
 
   @Test
+  @AtLevel6
   void aTakerOfAnExtendedJobWaitsInItsQueueAndStartsAsThatJobEnds() {
     stage.submit(1, PipelineStage.sleep("map", 10).build());
     stage.submit(2, PipelineStage.sleep("filler", 5_000).needs(List.of("rare")).build());
@@ -106,6 +107,7 @@ class FileStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void twoSendersWhoBeginAJobInTwoLanesRunOneImage() {
     var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
     var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
@@ -122,9 +124,7 @@ class FileStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N21: no record is common to the two senders' decisions",
-      withExceptions = AssertionError.class)
+  
   void soDoTwoWhoBeginItAtOnceInDifferentSetsOfLanes() {
     var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
     var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
@@ -148,6 +148,7 @@ class FileStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aLaneThatJoinsAJobKeepsItsImageForLaterTasks() {
     var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
     var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));

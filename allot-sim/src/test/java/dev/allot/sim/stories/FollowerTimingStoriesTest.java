@@ -50,6 +50,7 @@ class FollowerTimingStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void anItemCountsThoughItExpiresWhileItsFollowerWaitsForAnotherJob() {
     keepResultsFor("10s");
     stage.submit(List.of(sleep("j", 1).key("j:1").build(), sleep("slow", 30_000).build()));
@@ -65,6 +66,7 @@ class FollowerTimingStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRerunThatIsExtendedAfterItsFirstTasksHaveExpiredMendsItsJob() {
     keepResultsFor("20s");
     stage.submit(1, sleep("j", 500).timeLimitMs(100L).build());
@@ -131,6 +133,7 @@ class FollowerTimingStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aJobCannotComeToWaitForATaskThatIsYetToTakeItsFiles() {
     stage.submit(1, sleep("j", 1).build());
     stage.world.runForMs(1_000);

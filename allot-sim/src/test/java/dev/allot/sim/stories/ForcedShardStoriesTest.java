@@ -6,6 +6,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
@@ -68,7 +69,10 @@ class ForcedShardStoriesTest {
 
     assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
     assertThat(stage.jobs("link")).allMatch(job -> job.unfinished() + job.succeeded() == 0);
-    assertThat(stage.send(tasks)).map(Submission::jobId).containsOnly(id);
+    // Its follower has sealed it, so the tasks that it lost cannot come again under its name.
+    assertThat(stage.send(tasks))
+        .allMatch(answer -> answer.id() == null ? answer.error().code() == ApiError.Code.CONFLICT : answer.jobId() == id)
+        .anyMatch(answer -> answer.id() != null);
     stage.world.runForMs(5_000);
     assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);
   }

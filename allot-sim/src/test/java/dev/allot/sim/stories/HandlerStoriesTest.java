@@ -131,6 +131,7 @@ class HandlerStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aJobThatFailsInOneOfItsLanesHasFailed() {
     stage.submit(List.of(sleep("main", 2_000).build(), failing("main").lane("b").build()));
     String alert = one(sleep("alert", 10).afterFailure(MAIN));

@@ -23,6 +23,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import dev.allot.api.Submission;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +41,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Draws submissions, extensions, failures, cancels, partial reruns, expiry and reused names over
+ * Draws submissions, extensions, seals, failures, cancels, partial reruns, expiry and reused names over
  * two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes.
  */
 class JobModelTest {
@@ -58,6 +61,11 @@ class JobModelTest {
   private final Map<String, Lanes.Node> lanes = Map.of("a", Stage.lane(1), "b", Stage.lane(1));
   private final Stage stage = new Stage(4, lanes, Stage.peers(3, 32));
   private final Multiset<String> items = HashMultiset.create();
+  private final Set<Long> sealed = new HashSet<>();
+
+  /** Jobs that a call has named, which seals them even if it is then refused. */
+  private final Set<Long> named = new HashSet<>();
+
   private SplittableRandom random = new SplittableRandom(0);
 
   static LongStream seeds() {
@@ -68,6 +76,22 @@ class JobModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void thePoolAgreesWithTheModel(long seed) {
+    play(seed);
+  }
+
+  @Tag("sweep")
+  @AtLevel6
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesOneWhoseJobsStillGrowAndSpanLanes(long seed) {
+    play(seed);
+  }
+
+  private boolean seals() {
+    return stage.view().level() >= 7;
+  }
+
+  private void play(long seed) {
     random = new SplittableRandom(seed);
     stage.<Lanes>call(
         (api, reply) -> api.setLanes(new Lanes(new TreeMap<>(lanes), RETENTION_MS + "ms"), reply));
@@ -95,6 +119,7 @@ class JobModelTest {
         Job job = oneOf(jobs);
         say("cancel " + job.lane() + "/" + job.job());
         stage.<List<Job>>call((api, reply) -> api.cancelJob(job.lane(), job.job(), reply));
+ sealed.add(job.id());
       } else if (draw == 8 || draw == 9) {
         for (int left = oneOf(List.of(1, 2, 5)); left > 0; left--) {
           stage.world.runForMs(5_000);
@@ -123,8 +148,25 @@ class JobModelTest {
       tasks.add(drawTask(lane, name, wait));
       waits.add(wait);
     }
-    List<JobModel.Entry> sent =
-        stage.submit(tasks).stream().map(stage::task).map(model::saw).toList();
+    if (seals() && tasks.stream().map(TaskRequest::lane).distinct().count() > 1) {
+      assertThatThrownBy(() -> stage.submit(tasks)).hasMessageContaining("a job has one lane");
+      return;
+    }
+    List<Long> awaited = waits.stream().flatMap(Optional::stream).flatMap(on -> on.jobs().stream()).toList();
+    named.addAll(awaited);
+    Set<Long> own =
+        idsOf(jobs.stream().filter(job -> job.job().equals(name) && job.lane().equals(tasks.getFirst().lane())));
+    List<Submission> answers = stage.call((api, reply) -> api.submit(tasks, reply));
+    if (seals() && answers.getFirst().error() != null) {
+      say("  refused: " + answers.getFirst().error());
+      assertThat(answers).allMatch(answer -> answer.id() == null && answer.error().code() == ApiError.Code.CONFLICT);
+      assertThat(Sets.union(sealed, named)).as("jobs that may be sealed").containsAnyElementsOf(own);
+      return;
+    }
+    assertThat(answers).allMatch(answer -> answer.error() == null);
+    List<JobModel.Entry> sent = answers.stream().map(Submission::id).map(stage::task).map(model::saw).toList();
+    assertThat(sent).as("tasks of a sealed job").noneMatch(entry -> seals() && sealed.contains(entry.job()));
+    sealed.addAll(awaited);
     Streams.forEachPair(
         sent.stream(), waits.stream(), (entry, wait) -> entry.wait = wait.orElse(null));
     model.sentTogether(sent);
@@ -134,14 +176,14 @@ class JobModelTest {
    * A name means the own lane's job, in all the lanes to which that was sent, or else any lane's.
    */
   private JobModel.Wait drawWait(String name, String lane, List<Job> jobs) {
-    List<Job> named = jobs.stream().filter(job -> job.job().equals(name)).toList();
+    List<Job> ofName = jobs.stream().filter(job -> job.job().equals(name)).toList();
     Set<Long> own =
         model.withSiblings(
-            idsOf(named.stream().filter(job -> job.lane().equals(lane))), Long.MAX_VALUE);
+            idsOf(ofName.stream().filter(job -> job.lane().equals(lane))), Long.MAX_VALUE);
     return new JobModel.Wait(
         oneOf(WAITS),
         name,
-        idsOf(named.stream().filter(job -> own.isEmpty() || model.anyInLane(own, job.lane()))));
+        idsOf(ofName.stream().filter(job -> own.isEmpty() || model.anyInLane(own, job.lane()))));
   }
 
   private static Set<Long> idsOf(Stream<Job> jobs) {
@@ -188,13 +230,15 @@ class JobModelTest {
     say(
         "rerun %s/%s %s, limit %s, followers %s"
             .formatted(job.lane(), job.job(), states, limitMs, followers));
-    List<JobModel.Entry> stranded = model.strandedBehind(job.id());
+    named.add(job.id());
+ List<JobModel.Entry> stranded = model.strandedBehind(job.id());
     RerunProgress done =
         stage.rerun(
             new JobRerun(
                 job.lane(), job.job(), states, null, null, null, null, null, limitMs, followers));
     say("  " + done);
     readTasks();
+    stage.jobs(null).stream().filter(any -> any.rerunId() != null).forEach(any -> sealed.add(any.id()));
     if (followers && done.leftOut() == null) {
       assertThat(stranded).as("left out in silence").allMatch(entry -> entry.repeat != null);
     }

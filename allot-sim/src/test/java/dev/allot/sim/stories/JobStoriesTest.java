@@ -133,6 +133,7 @@ class JobStoriesTest {
 
   @Test
   @Tag("sweep")
+  @AtLevel6
   void aPageCountsEachJobOnAllShardsAndInAllLanes() {
     Stage wide = new Stage(2, Map.of("a", lane(1), "b", lane(1)), peers(3, 64));
     for (int from = 0; from < 8_000; from += 125) {

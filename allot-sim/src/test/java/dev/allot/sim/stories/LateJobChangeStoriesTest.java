@@ -118,6 +118,7 @@ class LateJobChangeStoriesTest {
 
   @ParameterizedTest
   @ValueSource(classes = {Request.FindJobs.class, Request.CancelJob.class})
+  @AtLevel6
   void aLateCancelSparesTasksThatWereSentSince(Class<?> step) {
     stallAt(step, (api, reply) -> api.onlyIf(callerWaits()).cancelJob("a", "j", reply));
 
@@ -153,6 +154,7 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void noCallThatWasGivenUpTouchesWhatCameLater() {
     cancel(stage, "j");
     String revision = revision();
@@ -205,6 +207,7 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aCopyOfAConfirmedCancelHasNoMomentForLaterTasks() {
     assertThat(statesOfTasksSentDuringACopy(null)).containsOnly(Task.State.WAITING);
   }
@@ -312,6 +315,7 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aResendThatIsOvertakenDoesNotDenyItsFirstTry() {
     String revision = revision();
     BiConsumer<PoolApi, Reply<List<Job>>> cancel =

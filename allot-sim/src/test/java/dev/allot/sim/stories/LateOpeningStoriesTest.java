@@ -56,9 +56,7 @@ class LateOpeningStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "callers-6: a cancel reaches only what is stored",
-      withExceptions = AssertionError.class)
+  
   void theRestOfAPartDoesNotRunAfterItsJobsCancel() {
     OpenPart part = new OpenPart("a", "j", "p", null, null);
     stage.send(List.of(sleep("j", 60_000).key("first").build()), part);
@@ -300,6 +298,7 @@ class LateOpeningStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void twoSendersWhoRetryIdenticalTasksEachKeepTheirGap() {
     stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, true, 1, null, 2L)));
     TaskRequest task = sleep("j", 1).lane("narrow").build();
@@ -318,7 +317,7 @@ class LateOpeningStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a task with no key cannot be told from the resend of an identical one")
+  
   void anIdenticalTaskDoesNotFillAnothersGap() {
     stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 1L)));
     TaskRequest task = sleep("j", 1).lane("narrow").build();

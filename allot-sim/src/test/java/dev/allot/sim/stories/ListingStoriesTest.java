@@ -148,6 +148,7 @@ class ListingStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aJobIsFoundAmongTheResultsOfManyLanes() {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
     IntStream.range(0, 200).forEach(lane -> lanes.put("l" + lane, lane(1)));

@@ -84,6 +84,7 @@ class LostShardStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @AtLevel6
   void anExpiredFailureOnAShardThatWasAwayFailsNeitherTheNextUseNorItsFollower(boolean extended) {
     Lanes brief = new Lanes(Map.of("a", Stage.lane(1)), "60s", null);
     stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
@@ -137,6 +138,7 @@ class LostShardStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void anExpiredJobOfTwoLanesStaysOutOfTheNextUseOfItsNameThoughItsShardIsAway() {
     Lanes brief = new Lanes(Map.of("a", Stage.lane(1), "b", Stage.lane(1)), "10s", null);
     stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
@@ -159,6 +161,7 @@ class LostShardStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @AtLevel6
   void itsFailureCountsOnlyIfItsOtherLaneHasLivedOn(boolean livesOn) {
     Lanes brief = new Lanes(Map.of("a", Stage.lane(1), "b", Stage.lane(1)), "10s", null);
     stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));

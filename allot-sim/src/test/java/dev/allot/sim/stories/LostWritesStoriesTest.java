@@ -276,6 +276,7 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource
+  @AtLevel6
   void aLostLaneOfAJobIsMissedForTheWholeRetention(Kind kind) {
     String job = jobAt(lost);
     int other = JobRef.named(leaf("b"), job).homeIn(leaf("b"));
@@ -460,6 +461,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -536,6 +538,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -554,9 +557,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N15: an extended job's later tasks may wait for that very follower",
-      withExceptions = AssertionError.class)
+  
   void soDoesALateFollowerOfSuchAJob() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -576,6 +577,7 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"REFILL", "OLD_COPY"})
+  @AtLevel6
   void jobsThatFollowedEachOtherEndThoughARecordForgotTheSecondWait(Kind kind) {
     String job = jobAt(lost);
     String next = jobAt(kept);
@@ -592,6 +594,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void soDoTheyIfTheFirstTaskRunsAgain() {
     String job = jobAt(lost);
     String next = jobAt(kept);
@@ -614,6 +617,7 @@ class LostWritesStoriesTest {
   @ExpectedToFail(
       value = "on a shard that went back, a later task cannot be told from a forgotten one",
       withExceptions = AssertionError.class)
+  @AtLevel6
   void soDoTheyIfTwoShardsGoBackToDifferentMoments() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -661,6 +665,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void theRepeatOfAForgottenFailureDoesNotCompleteAPartialRerun() {
     String job = jobAt(kept);
     TaskRequest task = sleep(job, 30_000).build();
@@ -720,6 +725,7 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"REFILL", "OLD_COPY"})
+  @AtLevel6
   void aJobsCancelThatOnlyTheTasksShardForgotStands(Kind kind) {
     String job = jobAt(kept);
     String resumed = jobAt(kept);
@@ -758,6 +764,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aWholeJobIsNotUnknownAfterARecovery() {
     String job = jobAt(kept);
     stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "90s"), false, reply));
@@ -771,6 +778,7 @@ class LostWritesStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRecoveryUnderTheReleaseBeforeIsNotHeldAgainstLaterJobs() {
     Disasters.prepare(stage, Kind.EMPTY, lost).run();
     stage.world.runForMs(10_000);

@@ -68,6 +68,7 @@ class MissingTasksStoriesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @AtLevel6
   void aRefusedTaskWhoseKeyWasMadeUpMayComeAgainUnderAnother(boolean keyless) {
     List<TaskRequest> refused =
         sendToAFullLane(
@@ -121,6 +122,7 @@ class MissingTasksStoriesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"same keys", "new keys", "identical"})
+  @AtLevel6
   void aLargeGapIsFilledByAllItsTasksAndNoFewer(String kind) {
     List<TaskRequest> tasks =
         IntStream.range(0, 3_000)
@@ -181,6 +183,7 @@ class MissingTasksStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void identicalTasksAreCounted() {
     List<TaskRequest> refused = sendToAFullLane(Collections.nCopies(20, inJob("a", "frames")));
     stage.submit(40, OTHER);
@@ -253,6 +256,7 @@ class MissingTasksStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aSenderThatHasLostATaskFailsItsJobAndLetsTheRestRun() {
     String running = stage.submit(1, OTHER.toBuilder().sleepMs(5_000L).build()).getFirst();
     String follower = follow();

@@ -124,6 +124,7 @@ class MixedWaitsStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aNameAndAnIdOfOneNameAreJudgedApart() {
     stage.submit(1, sleep("first", 10).build());
     stage.submit(1, failing("first").lane("b").build());

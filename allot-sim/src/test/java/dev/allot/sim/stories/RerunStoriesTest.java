@@ -171,6 +171,7 @@ class RerunStoriesTest {
 
   @ParameterizedTest
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  @AtLevel6
   void whatFollowsAJobUnderRerunWaitsForTasksThatAreAddedToIt(boolean before, boolean succeeds) {
     cancelOneOf("cc", 5_000);
     stage.rerun("a", "cc");
@@ -194,6 +195,7 @@ class RerunStoriesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  @AtLevel6
   void cancellingAJobCancelsItsRerun(int tasksAdded) {
     cancelOneOf("cc", 600_000);
     stage.rerun("a", "cc");
@@ -206,6 +208,7 @@ class RerunStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFailureAfterTheRerunIsNotForgottenWhileAFollowerWaits() {
     keepResultsFor("10s");
     stage.submit(1, lasting("long", 120_000));
@@ -221,6 +224,7 @@ class RerunStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aMendedJobThatHasGrownStaysMendedOnceItsRerunHasExpired() {
     cancelOneOf("cc", 10);
     stage.rerun("a", "cc");
@@ -236,6 +240,7 @@ class RerunStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aCycleThroughAJobUnderRerunIsRefused() {
     cancelOneOf("cc", 5_000);
     stage.rerun("a", "cc");
@@ -264,6 +269,7 @@ class RerunStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFollowerDoesNotStartOnceItsJobUnderRerunHasGainedALane() {
     cancelOneOf("cc", 5_000);
     stage.forceLanes(Map.of("a", lane(1), "b", lane(1)));
@@ -276,6 +282,7 @@ class RerunStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void anotherJobsLanesDoNotHideAGainedLane() {
     stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "c", lane(1)));
     for (String lane : List.of("b", "c")) {
@@ -291,6 +298,7 @@ class RerunStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aFollowerOfARerunIsNotCancelledForTheFirstJob() {
     cancelOneOf("cc", 3_000);
     stage.rerun("a", "cc");

@@ -101,6 +101,7 @@ class ResendStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aResendDoesNotLetAnInvalidTaskInBesideIt() {
     TaskRequest.Builder first = TaskRequest.builder("a").job("x").sleepMs(600_000L);
     send("team", first.key("x:1").build());

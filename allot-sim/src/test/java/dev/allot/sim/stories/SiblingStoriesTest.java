@@ -25,6 +25,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** Jobs of one name in several lanes. */
+@AtLevel6
 class SiblingStoriesTest {
   private static final Lanes.Node FULL = new Lanes.Node(1, null, null, 1, null, 1L);
 

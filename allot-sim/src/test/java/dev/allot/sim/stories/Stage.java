@@ -106,7 +106,11 @@ final class Stage implements Observer {
     world.watch(this);
     world.watch(pauses);
     for (Workload.Group group : groups) {
-      IntStream.range(0, group.peers()).forEach(_ -> setUp.accept(pool.add(group)));
+      for (int i = 0; i < group.peers(); i++) {
+        SimulatedHost host = pool.add(group);
+        AtLevel6.Switch.applyTo(host);
+        setUp.accept(host);
+      }
     }
     pool.form(new Lanes(new TreeMap<>(lanes)), shards);
     world.runForMs(10_000);

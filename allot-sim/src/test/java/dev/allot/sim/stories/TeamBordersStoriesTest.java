@@ -19,6 +19,7 @@ class TeamBordersStoriesTest {
   private final Stage stage = PipelineStage.open();
 
   @Test
+  @AtLevel6
   void aFollowerIsNotToldTheNameOfAnotherLane() {
     stage.forceLanes(Map.of("a", Stage.lane(1), "merger", Stage.lane(1)));
     stage.submit(
@@ -36,6 +37,7 @@ class TeamBordersStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void aRequestWhoseWaitsExpandTooFarIsRefused() {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
     IntStream.range(0, 30).forEach(i -> lanes.put(i == 0 ? "a" : "l" + i, Stage.lane(1)));
