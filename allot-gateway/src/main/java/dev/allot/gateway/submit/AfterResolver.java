@@ -107,8 +107,10 @@ final class AfterResolver {
    * ended can gain no task. The request's own jobs are sealed as they are opened.
    */
   void seal(Set<Given> given, Runnable then, Consumer<ApiError> onError) {
-    // A request that names a missing or doubtful job is invalid, and must leave the others as they are.
-    boolean valid = given.stream().noneMatch(one -> meaningOf(one).isEmpty() || rivalOf(one) != null);
+    // A request that names a missing or doubtful job is invalid, and must leave the others as they
+    // are.
+    boolean valid =
+        given.stream().noneMatch(one -> meaningOf(one).isEmpty() || rivalOf(one) != null);
     List<JobRef> unsealed =
         given.stream()
             .map(this::meaningOf)
@@ -122,8 +124,8 @@ final class AfterResolver {
         lanes,
         unsealed,
         Reply.of(
-            sealed -> {
-              records.putAll(sealed);
+            anew -> {
+              records.putAll(anew);
               then.run();
             },
             onError));
@@ -161,9 +163,7 @@ final class AfterResolver {
 
   private void learnIds(Set<JobRef> names, Runnable then, Consumer<ApiError> onError) {
     Set<Long> ids = new TreeSet<>(keptIds);
-    names.stream()
-        .filter(name -> idOf(name) != null)
-        .forEach(name -> ids.add(idOf(name)));
+    names.stream().filter(name -> idOf(name) != null).forEach(name -> ids.add(idOf(name)));
     homes.findIds(
         shardCount,
         ids,

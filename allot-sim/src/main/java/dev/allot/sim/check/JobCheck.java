@@ -172,7 +172,8 @@ public final class JobCheck implements Observer {
   }
 
   private static boolean isNoFailure(TaskStory story) {
-    return ended(story, Task.State.SUCCEEDED) || (!story.shutOut() && requireNonNull(story.outcome).wasSkipped());
+    return ended(story, Task.State.SUCCEEDED)
+        || (!story.shutOut() && requireNonNull(story.outcome).wasSkipped());
   }
 
   /** A job that is cancelled while it is being sent ends the wait, though the rest may yet come. */

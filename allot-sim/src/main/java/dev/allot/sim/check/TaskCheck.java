@@ -170,7 +170,10 @@ public final class TaskCheck {
   /** No sender here adds to a job beyond what it has declared, so only a cancel can close one. */
   private void shutOut(TaskStory story, ApiError error) {
     PROGRESS.require(
-        cancelledJobs.contains(jobOf(story)) || closedJobs.contains(jobOf(story)), "%s got %s, though nobody cancelled", story, error);
+        cancelledJobs.contains(jobOf(story)) || closedJobs.contains(jobOf(story)),
+        "%s got %s, though nobody cancelled",
+        story,
+        error);
     story.shutOut = true;
   }
 

@@ -102,7 +102,7 @@ final class LateRepeats {
           () -> setHeld(false),
           () -> setHeld(true),
           dice.chance(0.5) ? this::cancel : this::next,
- closeByHand,
+          closeByHand,
           () -> openPart("second"),
           this::sendTasks,
           this::passOnWhatWasKept,
@@ -159,7 +159,7 @@ final class LateRepeats {
 
     private void cancel() {
       sent.forEach(tasks::cancelAsked);
- tasks.closeAsked(lane, job);
+      tasks.closeAsked(lane, job);
       change((api, revision, reply) -> api.cancelJob(lane, job, revision, reply));
     }
 

@@ -145,9 +145,7 @@ final class Pipelines {
       holds.willBeSentHeld(name);
       onceKnown(
           job,
-          () ->
-              holds.releaseUntil(
-                  () -> job.stream().allMatch(TaskStory::answered), lane, name));
+          () -> holds.releaseUntil(() -> job.stream().allMatch(TaskStory::answered), lane, name));
     } else if (dice.chance(0.3)) {
       onceKnown(job, () -> holds.holdForAWhile(lane, name));
     }

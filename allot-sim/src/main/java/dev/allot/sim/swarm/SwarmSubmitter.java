@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import com.google.common.collect.Multimaps;
 import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
@@ -12,7 +13,6 @@ import dev.allot.sim.pool.SimulatedPool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import com.google.common.collect.Multimaps;
 import java.util.Map;
 import java.util.Objects;
 
@@ -54,7 +54,9 @@ record SwarmSubmitter(
   private void failed(TaskCheck.Send send, ApiError error, boolean insist) {
     if (error.message().contains("a job has one lane") && spansLanes(send.batch())) {
       check.spansLanes(send);
-      Multimaps.index(send.batch(), story -> story.request().lane()).asMap().values()
+      Multimaps.index(send.batch(), story -> story.request().lane())
+          .asMap()
+          .values()
           .forEach(inLane -> send(List.copyOf(inLane), insist));
     } else if (error.code() == ApiError.Code.INVALID && error.message().contains("guest")) {
       check.invalid(send, error);
@@ -68,7 +70,8 @@ record SwarmSubmitter(
     return batch.stream()
         .map(TaskStory::request)
         .filter(task -> task.job() != null)
-        .anyMatch(task -> !laneOfJob.computeIfAbsent(task.job(), _ -> task.lane()).equals(task.lane()));
+        .anyMatch(
+            task -> !laneOfJob.computeIfAbsent(task.job(), _ -> task.lane()).equals(task.lane()));
   }
 
   /** A guest lane may be gone, which fails a whole request, so its tasks are resent alone. */

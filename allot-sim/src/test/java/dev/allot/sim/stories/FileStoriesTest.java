@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -124,7 +123,6 @@ class FileStoriesTest {
   }
 
   @Test
-  
   void soDoTwoWhoBeginItAtOnceInDifferentSetsOfLanes() {
     var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
     var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));

@@ -71,7 +71,11 @@ class ForcedShardStoriesTest {
     assertThat(stage.jobs("link")).allMatch(job -> job.unfinished() + job.succeeded() == 0);
     // Its follower has sealed it, so the tasks that it lost cannot come again under its name.
     assertThat(stage.send(tasks))
-        .allMatch(answer -> answer.id() == null ? answer.error().code() == ApiError.Code.CONFLICT : answer.jobId() == id)
+        .allMatch(
+            answer ->
+                answer.id() == null
+                    ? answer.error().code() == ApiError.Code.CONFLICT
+                    : answer.jobId() == id)
         .anyMatch(answer -> answer.id() != null);
     stage.world.runForMs(5_000);
     assertThat(stage.jobs("build")).map(Job::state).containsExactly(Job.State.UNKNOWN);

@@ -1,6 +1,7 @@
 package dev.allot.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
@@ -13,6 +14,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.RerunProgress;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
@@ -24,8 +26,6 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.allot.api.Submission;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,8 +41,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Draws submissions, extensions, seals, failures, cancels, partial reruns, expiry and reused names over
- * two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes.
+ * Draws submissions, extensions, seals, failures, cancels, partial reruns, expiry and reused names
+ * over two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes.
  */
 class JobModelTest {
   private static final List<String> NAMES = List.of("x", "y", "z");
@@ -119,7 +119,7 @@ class JobModelTest {
         Job job = oneOf(jobs);
         say("cancel " + job.lane() + "/" + job.job());
         stage.<List<Job>>call((api, reply) -> api.cancelJob(job.lane(), job.job(), reply));
- sealed.add(job.id());
+        sealed.add(job.id());
       } else if (draw == 8 || draw == 9) {
         for (int left = oneOf(List.of(1, 2, 5)); left > 0; left--) {
           stage.world.runForMs(5_000);
@@ -152,20 +152,31 @@ class JobModelTest {
       assertThatThrownBy(() -> stage.submit(tasks)).hasMessageContaining("a job has one lane");
       return;
     }
-    List<Long> awaited = waits.stream().flatMap(Optional::stream).flatMap(on -> on.jobs().stream()).toList();
+    List<Long> awaited =
+        waits.stream().flatMap(Optional::stream).flatMap(on -> on.jobs().stream()).toList();
     named.addAll(awaited);
     Set<Long> own =
-        idsOf(jobs.stream().filter(job -> job.job().equals(name) && job.lane().equals(tasks.getFirst().lane())));
+        idsOf(
+            jobs.stream()
+                .filter(
+                    job -> job.job().equals(name) && job.lane().equals(tasks.getFirst().lane())));
     List<Submission> answers = stage.call((api, reply) -> api.submit(tasks, reply));
     if (seals() && answers.getFirst().error() != null) {
       say("  refused: " + answers.getFirst().error());
-      assertThat(answers).allMatch(answer -> answer.id() == null && answer.error().code() == ApiError.Code.CONFLICT);
-      assertThat(Sets.union(sealed, named)).as("jobs that may be sealed").containsAnyElementsOf(own);
+      assertThat(answers)
+          .allMatch(
+              answer -> answer.id() == null && answer.error().code() == ApiError.Code.CONFLICT);
+      assertThat(Sets.union(sealed, named))
+          .as("jobs that may be sealed")
+          .containsAnyElementsOf(own);
       return;
     }
     assertThat(answers).allMatch(answer -> answer.error() == null);
-    List<JobModel.Entry> sent = answers.stream().map(Submission::id).map(stage::task).map(model::saw).toList();
-    assertThat(sent).as("tasks of a sealed job").noneMatch(entry -> seals() && sealed.contains(entry.job()));
+    List<JobModel.Entry> sent =
+        answers.stream().map(Submission::id).map(stage::task).map(model::saw).toList();
+    assertThat(sent)
+        .as("tasks of a sealed job")
+        .noneMatch(entry -> seals() && sealed.contains(entry.job()));
     sealed.addAll(awaited);
     Streams.forEachPair(
         sent.stream(), waits.stream(), (entry, wait) -> entry.wait = wait.orElse(null));
@@ -231,14 +242,16 @@ class JobModelTest {
         "rerun %s/%s %s, limit %s, followers %s"
             .formatted(job.lane(), job.job(), states, limitMs, followers));
     named.add(job.id());
- List<JobModel.Entry> stranded = model.strandedBehind(job.id());
+    List<JobModel.Entry> stranded = model.strandedBehind(job.id());
     RerunProgress done =
         stage.rerun(
             new JobRerun(
                 job.lane(), job.job(), states, null, null, null, null, null, limitMs, followers));
     say("  " + done);
     readTasks();
-    stage.jobs(null).stream().filter(any -> any.rerunId() != null).forEach(any -> sealed.add(any.id()));
+    stage.jobs(null).stream()
+        .filter(any -> any.rerunId() != null)
+        .forEach(any -> sealed.add(any.id()));
     if (followers && done.leftOut() == null) {
       assertThat(stranded).as("left out in silence").allMatch(entry -> entry.repeat != null);
     }

@@ -56,7 +56,6 @@ class LateOpeningStoriesTest {
   }
 
   @Test
-  
   void theRestOfAPartDoesNotRunAfterItsJobsCancel() {
     OpenPart part = new OpenPart("a", "j", "p", null, null);
     stage.send(List.of(sleep("j", 60_000).key("first").build()), part);
@@ -317,7 +316,6 @@ class LateOpeningStoriesTest {
   }
 
   @Test
-  
   void anIdenticalTaskDoesNotFillAnothersGap() {
     stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 1L)));
     TaskRequest task = sleep("j", 1).lane("narrow").build();

@@ -557,7 +557,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  
   void soDoesALateFollowerOfSuchAJob() {
     String job = jobAt(kept);
     String next = jobAt(kept);

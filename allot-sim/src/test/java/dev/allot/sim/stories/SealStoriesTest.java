@@ -131,11 +131,24 @@ class SealStoriesTest {
   void norDoesItRunTasksThatWereOnTheirWay() {
     stage.send(List.of(FIRST.toBuilder().hold(true).build()), OPEN);
     var stalled = new AtomicBoolean(true);
-    stage.world.network().lose(
-        envelope -> stalled.get() && envelope.body() instanceof CallMessage.Call call && call.request() instanceof Request.Submit);
-    List<TaskRequest> rest = IntStream.range(0, 20).mapToObj(i -> LATER.withKey("k" + i).toBuilder().sleepMs(60_000L).build()).toList();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                stalled.get()
+                    && envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.Submit);
+    List<TaskRequest> rest =
+        IntStream.range(0, 20)
+            .mapToObj(i -> LATER.withKey("k" + i).toBuilder().sleepMs(60_000L).build())
+            .toList();
     List<List<Submission>> answers = new ArrayList<>();
-    stage.pool.host(0).<List<Submission>>call((api, reply) -> api.submit(rest, reply), Reply.of(answers::add, _ -> {}));
+    stage
+        .pool
+        .host(0)
+        .<List<Submission>>call(
+            (api, reply) -> api.submit(rest, reply), Reply.of(answers::add, _ -> {}));
     stage.world.runForMs(50);
     cancel(stage, "j");
     stalled.set(false);
@@ -177,7 +190,8 @@ class SealStoriesTest {
 
     assertThatThrownBy(() -> stage.send(List.of(FOLLOWER.toBuilder().after(List.of(id)).build())))
         .hasMessageContaining("both a job's name and the id of job 'j'");
-    String follower = stage.submit(List.of(FOLLOWER.toBuilder().after(List.of("id:" + id)).build())).getFirst();
+    String follower =
+        stage.submit(List.of(FOLLOWER.toBuilder().after(List.of("id:" + id)).build())).getFirst();
     stage.world.runForMs(5_000);
     assertThat(stage.task(follower).state()).isEqualTo(Task.State.WAITING);
   }
