@@ -39,6 +39,8 @@ class JobKeeper:
         self._open_part: str | None = None
         self._asked_at = 0.0
         self.holds = 0
+        # While the program may add calls, as it may be cut off from the pool when it does.
+        self.may_grow = False
         self.crew = Crew(lock, self._next_step, lambda step: step())
 
     @property
@@ -74,9 +76,16 @@ class JobKeeper:
         self.holds -= 1
 
     def close_unless(self, has_unsent_tasks: bool) -> None:
-        if self._wants_open and not self.holds and not has_unsent_tasks:
+        if self._wants_open and not (self.may_grow or self.holds or has_unsent_tasks):
             self._wants_open = False
             self.crew.wake()
+
+    def close_at_exit(self) -> None:
+        """Its threads have ended, and no new one can start."""
+        if part := self._open_part:
+            self._wants_open, self._open_part = False, None
+            self._is_hurried = lambda: True
+            self._declare(part, last=True)
 
     def _next_step(self) -> Callable[[], None] | None:
         if self._must_abandon:

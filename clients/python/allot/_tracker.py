@@ -110,6 +110,7 @@ class Tracker:
         self._cursor: str | None = None
         self._audit_at = time.monotonic() + _AUDIT_PERIOD_S
         self.closed = False
+        self._sealed = False
         self._cancels_all = False
         self._inherited = False
         # By their tasks' keys. An entry is open until its future is done.
@@ -138,7 +139,7 @@ class Tracker:
             return self.failed(error)
         with self._lock:
             self.check_open()
-            self._keeper.keep_open()
+            self._expect_more()
             self._enqueue(entry)
             self._keeper.await_opening()
         return entry.future
@@ -150,6 +151,7 @@ class Tracker:
         """
         entry = self._new_entry(name, calls, is_chunk=True)
         with self._lock:
+            self._expect_more()
             if len(calls) > 1:
                 self._keeper.hold_open()
             self._enqueue(entry)
@@ -157,6 +159,26 @@ class Tracker:
         if is_unwanted:
             entry.future.cancel()
         return entry.future
+
+    def _expect_more(self) -> None:
+        if not (self.closed or self._sealed):
+            self._keeper.may_grow = True
+            self._keeper.keep_open()
+
+    def rest(self) -> None:
+        """Lets the job end with the calls so far. A later call opens it again."""
+        if not self._inherited:
+            with self._lock:
+                self._keeper.may_grow = False
+                self._keeper.close_unless(bool(self._unsent))
+
+    def seal(self) -> None:
+        self._sealed = True
+        self.rest()
+
+    def close_at_exit(self) -> None:
+        if not self._inherited and not (self._unsent or self._keeper.holds):
+            self._keeper.close_at_exit()
 
     def end_chunk(self, *, is_whole: bool) -> None:
         with self._lock:
@@ -187,6 +209,7 @@ class Tracker:
             entries = list(self._open.values())
         for entry in reversed(entries) if cancel else ():
             entry.future.cancel()
+        self.rest()
         with self._lock:
             # A future's callback runs on one of the threads, which cannot wait for itself.
             if wait and threading.current_thread() not in self._threads():
@@ -223,6 +246,11 @@ class Tracker:
     def check_open(self) -> None:
         if self.closed:
             raise RuntimeError("cannot schedule new futures after shutdown")
+        if self._sealed:
+            raise RuntimeError(
+                f"job {self.job} was sealed, by seal() or by a task that follows it,"
+                " and takes no more calls; use a new Executor"
+            )
 
     def _enqueue(self, entry: _Entry) -> None:
         self._open[entry.key] = self._unsent[entry.key] = entry

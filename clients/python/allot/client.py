@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Literal
 from urllib.parse import quote, urlencode
 
-from allot import _backup, _batch, _follow
+from allot import _backup, _batch, _follow, _unsent
 from allot._parts import Unclosed
 from allot._transport import Transport
 from allot.files import LaneFiles
@@ -275,6 +275,7 @@ class Client:
         It returns nothing if there is no such job, and raises "conflict" if the job lacks a task
         that this client could not add.
         """
+        _unsent.let_end(job)
         while True:
             parts = self.jobs(lane, job)
             if all(part.ended for part in parts):

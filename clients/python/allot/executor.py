@@ -1,6 +1,7 @@
 """Python calls as tasks of a pool, behind the interface of `concurrent.futures`."""
 
 import concurrent.futures as futures
+import atexit
 import itertools
 import os
 import secrets
@@ -98,6 +99,10 @@ class Executor(futures.Executor):
         # A wrong URL, token or lane shows by now. Later the executor waits out any outage.
         client.jobs(template.lane, self.job)
         _executors.add(self)
+        self._seal_when_dropped()
+
+    def _seal_when_dropped(self) -> None:
+        weakref.finalize(self, self._tracker.seal).atexit = False
 
     @property
     def job(self) -> str:
@@ -151,6 +156,10 @@ class Executor(futures.Executor):
         lists = super().map(call_each, chunks, timeout=timeout, **options)
         return (value for values in lists for value in values)
 
+    def seal(self) -> None:
+        """Takes no more calls, so that the job can end, and another program's followers start."""
+        self._tracker.seal()
+
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """`cancel_futures` also kills the calls that have started."""
         self._tracker.close(wait=wait, cancel=cancel_futures)
@@ -179,6 +188,14 @@ def _start_afresh() -> None:
         inherited, executor._tracker = executor._tracker, executor._new_tracker()
         inherited.leave_to_parent()
         executor._tracker.closed = inherited.closed
+        executor._seal_when_dropped()
+
+
+@atexit.register
+def _close_jobs() -> None:
+    """A program need not shut its executors down. Only one that is killed leaves its jobs open."""
+    for executor in list(_executors):
+        executor._tracker.close_at_exit()
 
 
 if hasattr(os, "register_at_fork"):

@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -117,9 +119,33 @@ class ExecutorFaultsTest(PoolTestCase):
             [job] = self.client.jobs("batch", executor.job)
         self.assertEqual((follower.state, job.succeeded), ("succeeded", 2))
 
-    def test_so_does_a_follower_that_another_program_sends(self) -> None:
+    def test_another_programs_follower_waits_for_calls_that_are_yet_to_be_made(self) -> None:
+        executor = self.executor()
+        executor.submit(abs, 1).result(PATIENCE_S)
         with mock.patch("allot._unsent.wait_for", return_value=True):
-            self.test_a_follower_of_its_job_waits_for_calls_that_are_unsent()
+            [sent] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=[executor.job])])
+        self.assertEqual(self.client.task(str(sent.id), 2).state, "waiting")
+
+        executor.submit(abs, 2)
+        executor.seal()
+
+        self.assertEqual(self.client.wait(str(sent.id)).state, "succeeded")
+        self.assertEqual(self.client.jobs("batch", executor.job)[0].succeeded, 2)
+        self.assertRaisesRegex(RuntimeError, "use a new Executor", executor.submit, abs, 3)
+
+    def test_waiting_for_its_job_leaves_it_able_to_take_calls(self) -> None:
+        executor = self.executor()
+        for calls in 1, 2:
+            executor.submit(abs, calls).result(PATIENCE_S)
+            self.assertEqual(self.client.wait_for_job("batch", executor.job)[0].succeeded, calls)
+
+    def test_a_program_that_never_shuts_it_down_still_ends_its_job(self) -> None:
+        program = (
+            "import allot; pool = allot.Executor('batch'); pool.submit(abs, 1); print(pool.job)"
+        )
+        env = os.environ | {"ALLOT_URL": ",".join(self.urls), "ALLOT_TOKEN": self.token}
+        job = subprocess.check_output([sys.executable, "-c", program], text=True, env=env).strip()
+        self.assertEqual(self.client.jobs("batch", job)[0].state, "succeeded")
 
     def test_a_key_that_another_task_has_gives_no_value(self) -> None:
         executor = self.executor()

@@ -25,7 +25,9 @@ class JobsOverLanesTest {
     try {
       String lines = "{\"lane\": \"a\", \"env\": {\"MENDS\": \"y\"}}\n{\"lane\": \"b\"}\n";
       String script = "case $MENDS$ALLOT_TASK_KEY in y*rerun*) exit 0;; *) exit 1;; esac";
-      shell.typing(lines).run("submit --job cc --wait --json-lines - -- sh -c", script);
+      String submit = "submit --job cc --wait --json-lines - -- sh -c";
+      assertThat(shell.typing(lines).run(submit, script).err()).contains("a job has one lane");
+      lines.lines().forEach(line -> shell.typing(line).run(submit, script));
       shell.run("job rerun cc --all-lanes --wait");
 
       assertThat(shell.run("submit --lane a --after cc.rerun-1 --wait -- true").err())
@@ -58,9 +60,8 @@ class JobsOverLanesTest {
               .with("ALLOT_URL", "http://127.0.0.1:" + relay.getAddress().getPort())
               .with("ALLOT_TOKEN", pool.getOrDefault("ALLOT_TOKEN", ""));
       String script = "case $ALLOT_TASK_KEY in *rerun*) exit 0;; *) exit 1;; esac";
-      shell
-          .typing("{\"lane\": \"a\"}\n{\"lane\": \"b\"}\n")
-          .run("submit --job cc --wait --json-lines - -- sh -c", script);
+      shell.run("submit --lane a --job cc --wait -- sh -c", script);
+      shell.run("submit --lane b --job cc --wait -- sh -c", script);
       stopping.fails("job rerun cc --all-lanes");
       assertThat(shell.ok("job list")).as("refused at once").doesNotContain("cc.rerun-1");
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pipelines through the command line and the Java client, against real peers. */
 @Timeout(180)
@@ -98,13 +97,15 @@ class PipelinesTest {
   }
 
   @Test
-  void aJobThatWasKeyedByLineIsResumedSo() {
+  void linesThatCouldRepeatOrExtendAJobNeedKeys() {
     String submit = "submit --lane a --job older --hold --json-lines - --sleep 1ms";
     var _ =
         client()
             .submit(List.of(TaskRequest.sleep("a", "older:1", 1).toBuilder().job("older").build()));
 
-    shell.typing("{\"position\": 2021}\n{\"position\": 2022}\n").ok(submit);
+    assertThat(shell.typing("{\"position\": 2021}\n{\"position\": 2022}\n").run(submit).err())
+        .contains("give each line a key");
+    shell.typing("{\"key\": \"older:1\"}\n{\"key\": \"older:2\"}\n").ok(submit);
 
     assertThat(client().jobs("a", "older").getFirst().total()).isEqualTo(2);
   }
@@ -120,9 +121,6 @@ class PipelinesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "scripts-12: an array's tasks have no positions, as the lines of 0.7.0 had none",
-      withExceptions = AssertionError.class)
   void soDoTheyExtendAnArray() {
     shell.ok("submit --lane a --job ranged --hold --array 1-2 --sleep 1ms");
 
@@ -140,6 +138,21 @@ class PipelinesTest {
     shell.typing("{\"key\": \"named-1\"}\n{\"key\": \"named-2\"}\n").ok(submit);
 
     shell.typing("{\"key\": \"named-1\", \"position\": 10}\n{\"key\": \"named-2\"}\n").ok(submit);
+  }
+
+  @Test
+  void aTextThatIsOneJobsNameAndAnothersIdIsRefused() {
+    shell.ok("submit --lane a --job align --hold --array 1-2 --sleep 1ms");
+    long id = client().jobs("a", "align").getFirst().id();
+    shell.ok("submit --lane a --job " + id + " --wait --sleep 1ms");
+
+    for (String command : List.of("job wait ", "job cancel ", "results --job ", "queue --job ")) {
+      assertThat(shell.run(command + id).err()).as(command).contains("id:" + id, "--lane");
+    }
+    shell.ok("job wait --lane a " + id);
+    assertThat(shell.ok("queue --job id:" + id)).contains("align:1");
+    shell.ok("job cancel id:" + id);
+    assertThat(shell.ok("results --job id:" + id)).contains("align:1");
   }
 
   @Test

@@ -94,7 +94,9 @@ public final class ShardJobs {
   private Mark mark;
   private @Nullable Recovery recovery;
 
-  /** Once this owner has seen level 5, the first queue that may have missed an early question. */
+  /**
+   * After a restart, which may have left level 5, the next queue that may lack an early question.
+   */
   private @Nullable Long unaskedFrom;
 
   ShardJobs(
@@ -147,6 +149,7 @@ public final class ShardJobs {
       batch.insert(RowKeys.jobsMark(), mark);
     }
     if (state.restarted) {
+      unaskedFrom = 0L;
       home.records.skipIds(random);
     }
   }
@@ -359,9 +362,7 @@ public final class ShardJobs {
 
   void tick(long retentionMs) {
     beginTimes.tick();
-    if (state.level < 6) {
-      unaskedFrom = 0L;
-    } else if (unaskedFrom != null && batch.room().atLeast(Room.SCARCE)) {
+    if (unaskedFrom != null && batch.room().atLeast(Room.SCARCE)) {
       unaskedFrom = gates.askEarlyFrom(unaskedFrom);
     }
     items.askSome();

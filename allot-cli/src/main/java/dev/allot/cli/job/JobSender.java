@@ -74,7 +74,7 @@ public final class JobSender {
   private final Map<Kind, JobSource.Item> firstOfKind = new LinkedHashMap<>();
   private final List<JobSource.Item> batch = new ArrayList<>();
   private final AtomicLong stored = new AtomicLong();
-  private boolean limited;
+
   private long total;
   private long withOwnKeys;
   private boolean anyPositions;
@@ -111,17 +111,22 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    if (anyPositions && name != null && withOwnKeys < total && isKeyedByLine(name)) {
-      return send(client, keyedByLine(name), name, err);
+    if (unsentByLane.size() > 1) {
+      throw ApiException.invalid(
+          "the tasks are in the lanes %s, but a job has one lane; send each lane's as a job of its own"
+              .formatted(String.join(", ", unsentByLane.keySet())));
+    }
+    if (anyPositions && name != null && withOwnKeys < total && mayBeKeyedByLine(name)) {
+      throw ApiException.invalid(
+          "job %s has tasks with no position, so these lines could be those or new ones; give each line a key, such as %<s:LINE to repeat a task and %<s:POSITION to add one"
+              .formatted(name));
     }
     var keys =
         new JobKeys(
             keyHashes.build().toArray(),
             withOwnKeys == 0 && !anyPositions ? numbers.build().toArray() : new long[0]);
     checkRepeats(keys, requireNonNullElse(name, UNNAMED));
-    if (limited && unsentByLane.size() > 1) {
-      throw ApiException.invalid("max_running: a job that has a limit must be in one lane");
-    }
+
     String job = name != null ? name : newName();
     List<Job> earlier = name == null && withOwnKeys < total ? List.of() : inItsLanes(job);
     if (total > 1
@@ -149,8 +154,8 @@ public final class JobSender {
     return new SentJob(job, unsentByLane.keySet(), stored.get(), knownBefore(job, earlier));
   }
 
-  /** Release 0.7.0 dropped a line's position and keyed it by number. Such a job resumes so. */
-  private boolean isKeyedByLine(String job) throws IOException {
+  /** Release 0.7.0 dropped a line's position and keyed it by number. So may a program. */
+  private boolean mayBeKeyedByLine(String job) throws IOException {
     Set<String> unplaced =
         inItsLanes(job).stream()
             .flatMap(one -> client.allTasks(TaskQuery.ALL.inLane(one.lane()).ofJob(job)))
@@ -170,16 +175,6 @@ public final class JobSender {
 
   private static boolean isMoved(JobSource.Item item) {
     return requireNonNullElse(item.task().position(), item.number()) != item.number();
-  }
-
-  private JobSource keyedByLine(String job) {
-    return action ->
-        source.forEach(
-            item -> {
-              String key = requireNonNullElse(item.task().key(), job + ":" + item.number());
-              action.accept(
-                  new JobSource.Item(item.number(), item.origin(), item.task().withKey(key)));
-            });
   }
 
   private List<Job> inItsLanes(String job) {
@@ -348,7 +343,7 @@ public final class JobSender {
     Long own =
         task.afterEach() == null ? task.position() : Task.itemOf(job, task.key(), task.position());
     return Templates.inJob(task, job, item.number()).toBuilder()
-        .position(own != null || task.key() == null ? own : Long.valueOf(item.number()))
+        .position(requireNonNullElse(own, item.number()))
         .build();
   }
 
@@ -394,7 +389,7 @@ public final class JobSender {
     unsentByLane.merge(task.lane(), 1L, Long::sum);
     withOwnKeys += task.key() == null ? 0 : 1;
     anyPositions |= isMoved(item);
-    limited |= task.maxRunning() != null;
+
     total++;
   }
 
@@ -492,7 +487,7 @@ public final class JobSender {
   private ApiException stopped(ApiError.Code code, String cause, String job) {
     String advice =
         switch (code) {
-          case CONFLICT -> " The name is taken by other tasks; give another with --job.";
+          case CONFLICT -> " To run the others, give another name with --job.";
           case UNAVAILABLE, LANE_FULL -> howToResume(job);
           default -> stored.get() == 0 ? "" : howToResume(job);
         };

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +32,14 @@ public final class JobWatcher {
   private static final long LONGEST_PAUSE_MS = 1_000;
   private static final int FAILURES_READ = 100;
 
+  private static final Pattern ID = Pattern.compile("(?:id:)?([1-9]\\d{0,15})");
+
   private JobWatcher() {}
 
-  /** The jobs of this name in each lane under {@code lane}, or else the job that has this id. */
+  /** The jobs of this name in each lane under {@code lane}, or the job that has this id. */
   public static List<Job> find(AllotClient client, @Nullable String lane, String name) {
-    List<Job> parts = client.jobs(lane, name);
-    if (parts.isEmpty() && lane == null && name.matches("[1-9]\\d{0,15}")) {
-      parts = withId(client, Long.parseLong(name));
-    }
+    List<Job> byId = meantById(client, lane, name);
+    List<Job> parts = byId.isEmpty() ? client.jobs(lane, name) : byId;
     if (parts.isEmpty()) {
       String where = lane == null ? "" : " in lane " + lane;
       throw new ApiException(
@@ -47,7 +49,26 @@ public final class JobWatcher {
     return parts;
   }
 
-  public static List<Job> withId(AllotClient client, long id) {
+  /** The job whose id this text is, if any. With a lane, it can only be a name. */
+  public static List<Job> meantById(AllotClient client, @Nullable String lane, String text) {
+    Matcher id = ID.matcher(text);
+    List<Job> found =
+        lane == null && id.matches() ? withId(client, Long.parseLong(id.group(1))) : List.of();
+    if (found.isEmpty()) {
+      return found;
+    }
+    Job meant = found.getFirst();
+    for (Job named : client.jobs(null, text)) {
+      if (named.id() != meant.id()) {
+        throw ApiException.invalid(
+            "'%s' is both the name of a job and the id of job %s; write id:%d for that one, or add --lane %s for the name"
+                .formatted(text, meant.job(), meant.id(), named.lane()));
+      }
+    }
+    return found;
+  }
+
+  private static List<Job> withId(AllotClient client, long id) {
     try {
       return List.of(client.job(id));
     } catch (ApiException e) {

@@ -249,7 +249,7 @@ public final class JobRecord {
     if (!sealed) {
       return null;
     }
-    if (cancelled) {
+    if (cancelled || control.closed() != null) {
       return "was cancelled, and takes no new task; rerun it, or use another name";
     }
     return whole() || abandoned

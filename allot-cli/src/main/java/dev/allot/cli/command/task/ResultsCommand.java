@@ -1,6 +1,5 @@
 package dev.allot.cli.command.task;
 
-import com.google.common.primitives.Longs;
 import dev.allot.api.Job;
 import dev.allot.api.Outage;
 import dev.allot.api.ResultPage;
@@ -67,11 +66,8 @@ public final class ResultsCommand extends Subcommand {
       throw usage("only finished tasks have results; `allot queue` lists the others");
     }
     AllotClient client = connection.open(host());
-    if (job != null
-        && lane == null
-        && Longs.tryParse(job) != null
-        && client.jobs(null, job).isEmpty()) {
-      JobWatcher.withId(client, Long.parseLong(job)).forEach(this::keepTo);
+    if (job != null) {
+      JobWatcher.meantById(client, lane, job).forEach(this::keepTo);
     }
     String cursor = after;
     boolean any = false;
