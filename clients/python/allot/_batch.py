@@ -12,13 +12,13 @@ from typing import Any, NamedTuple
 
 from allot import _unsent
 from allot._order import followers_behind
-from allot._parts import MADE_UP, Part, Parts, Unclosed
+from allot._owed_keys import OwedKeys, again
+from allot._parts import MADE_UP, MADE_UP_KEY, Part, Parts, Unclosed
 from allot._peer import Request
 from allot._transport import Attempts, Transport
 from allot.model import TRANSIENT, AllotError, Job, Json, Status, Submission, TaskRequest
 
 _KEY_BYTES = 16
-_AGAIN = "-again-"
 _MAX_TASKS = 10_000
 # Far below a peer's limit on a request, so that one batch never holds a peer up for long.
 _MAX_BYTES = 1 << 20
@@ -258,6 +258,7 @@ class _Batch:
         if not unsettled:
             return True
         sent = {index: self._bodies[index].given for index in unsettled}
+        self._take_owed_keys(sent, parts.owed_keys)
         declared = parts.declare(sent.values())
         shown = f',"parts":{json.dumps(declared)}' if declared else ""
         try:
@@ -268,6 +269,22 @@ class _Batch:
             raise
         finally:
             parts.settle(task for index, task in sent.items() if _is_final(self.outcomes[index]))
+            self._note_owed_keys(sent, parts.owed_keys)
+
+    def _take_owed_keys(self, sent: dict[int, TaskRequest], owed: OwedKeys) -> None:
+        # Those that bring their keys come first, so that no other task takes one of them.
+        for task in sent.values():
+            if task.key and task.key.startswith(MADE_UP):
+                owed.forget(task, task.key)
+        for index, task in sent.items():
+            if task.key is None and (key := owed.take(task)):
+                self._bodies[index] = _Body.of(self.places[index], task, key)
+
+    def _note_owed_keys(self, sent: dict[int, TaskRequest], owed: OwedKeys) -> None:
+        for index, task in sent.items():
+            key = self._bodies[index].key
+            if MADE_UP_KEY.fullmatch(key) and not _is_final(self.outcomes[index]):
+                owed.remember(task, key)
 
     def _resend(self, transport: Transport, unsettled: list[int], shown: str) -> bool:
         attempts = Attempts(transport)
@@ -293,27 +310,20 @@ class _Batch:
             unsettled = [i for i in unsettled if not _is_final(self.outcomes[i])]
             if not unsettled:
                 return True
-            begun = {
-                body.given.job
-                for body, outcome in zip(self._bodies, self.outcomes, strict=True)
-                if body.given.job and outcome.status == "accepted"
-            }
             for index in unsettled:
-                self._redraw_key_if_refused(index, begun)
+                self._redraw_key_if_refused(index)
         return False
 
-    def _redraw_key_if_refused(self, index: int, begun_jobs: set[str]) -> None:
+    def _redraw_key_if_refused(self, index: int) -> None:
         """A key picks one of the lane's shards, and that one may be out of reach for long.
 
         A key that this client made up, and that nothing can have stored, is therefore replaced.
-        Once its job lacks the task, the new key names the old, or it could fill another's gap too.
+        Its job may lack the task until a key names the old one.
         """
-        given = self._bodies[index].given
-        if given.key is None and self.outcomes[index].status == "refused":
-            key = None
-            if given.job in begun_jobs:
-                key = self._bodies[index].key.partition(_AGAIN)[0] + _AGAIN + secrets.token_hex(4)
-            self._bodies[index] = _Body.of(self.places[index], given, key)
+        body = self._bodies[index]
+        if body.given.key is None and self.outcomes[index].status == "refused":
+            key = again(body.key) if body.given.job else None
+            self._bodies[index] = _Body.of(body.place, body.given, key)
 
     def _record(self, index: int, latest: Submission) -> None:
         # A refusal speaks for one request only: an earlier one may have stored the task.

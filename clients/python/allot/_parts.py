@@ -12,12 +12,13 @@ from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack
 
 from allot import _senders
+from allot._owed_keys import OwedKeys, content_of
 from allot.model import Json, TaskRequest
 
-# The pool knows a task that has such a key by its content, so the key may be drawn again.
+# Such a key may be drawn again, in a form that names the first.
 MADE_UP = "auto-"
 # As either client or a peer makes it. A user's own key may begin alike.
-_MADE_UP_KEY = re.compile(MADE_UP + r"([0-9a-f-]{32,36}(-again-.{8})?|.+-[0-9a-f]{16}(-\d+)?)")
+MADE_UP_KEY = re.compile(MADE_UP + r"([0-9a-f-]{32,36}(-again-.{8})?|.+-[0-9a-f]{16}(-\d+)?)")
 # A generator is taken to be done with a job that had none of this many tasks.
 _WINDOW = 100_000
 # The digest of its keys so far, and the mark of a generator that may give more.
@@ -138,6 +139,7 @@ class Unclosed(dict[str, list[Part]]):
 
     def __init__(self) -> None:
         super().__init__()
+        self.owed_keys = OwedKeys()
         self._turns: dict[int, threading.RLock] = {}
 
     @property
@@ -151,6 +153,7 @@ class Parts:
 
     def __init__(self, unclosed: Unclosed) -> None:
         self._unclosed = unclosed
+        self.owed_keys = unclosed.owed_keys
         self._turn = ExitStack()
         self._taken_up: dict[str, list[Part]] = {}
         self._just_named: list[Part] = []
@@ -288,7 +291,9 @@ class Parts:
                 by_job[task.job][task.lane][_identity(task)] += 1
         for job, sent in by_job.items():
             for part in *self._taken_up.get(job, ()), *self._by_job[job]:
-                yield part, sent
+                # A job of the same name in another lane is another job.
+                if not sent.keys().isdisjoint(part.owed):
+                    yield part, sent
 
 
 def _digest_of(key: str | int) -> int:
@@ -300,6 +305,6 @@ def _stem(name: str) -> str:
 
 
 def _identity(task: TaskRequest) -> str | int:
-    if task.key is not None and not _MADE_UP_KEY.fullmatch(task.key):
+    if task.key is not None and not MADE_UP_KEY.fullmatch(task.key):
         return task.key
-    return hash(json.dumps(task.to_json() | {"key": None}, sort_keys=True))
+    return content_of(task)

@@ -11,7 +11,8 @@ from tests.local_pool import PoolTestCase
 
 
 class RealPoolTest(PoolTestCase):
-    lanes = "lanes: {batch: {weight: 1}, bulk: {weight: 1}, crash: {weight: 1}, wide: {weight: 1}}"
+    lanes = """lanes: {batch: {weight: 1}, bulk: {weight: 1}, crash: {weight: 1}, wide: {weight: 1},
+        narrow: {weight: 1, shards: 1, max_waiting: 2}}"""
 
     def test_runs_a_command(self) -> None:
         script = 'cat; echo "$WHO"; exit 3'
@@ -34,6 +35,22 @@ class RealPoolTest(PoolTestCase):
             TaskRequest("batch", key="once", sleep_ms=2),
         ]
         self.assertEqual(self.client.conflicts(tasks), [2])
+
+    def test_a_job_ends_though_a_full_lane_refuses_tasks_that_have_no_keys(self) -> None:
+        client = Client(self.urls, self.token, patience_s=1)
+        blockers = client.submit([TaskRequest("narrow", sleep_ms=1, job="full", hold=True)] * 2)
+        tasks = [TaskRequest("narrow", sleep_ms=1, job="keyless", stdin="x" * 400_000)] * 5
+        self.assertEqual({each.status for each in client.submit(tasks)}, {"refused"})
+        for blocker in blockers:
+            client.cancel(blocker.id or "")
+        while tasks:
+            tasks = [t for t, each in zip(tasks, client.submit(tasks), strict=True) if each.error]
+
+        deadline = time.monotonic() + 20
+        while (job := client.jobs("narrow", "keyless")[0]).state != "succeeded":
+            self.assertLess(time.monotonic(), deadline, job)
+            time.sleep(0.1)
+        self.assertEqual(job.succeeded, 5)
 
     def test_cancels(self) -> None:
         [submission] = self.client.submit([TaskRequest("batch", sleep_ms=600_000)])

@@ -77,10 +77,10 @@ class ResendingTest(unittest.TestCase):
         self.assertNotEqual(self.keys[0][0], made_up.key)
         self.assertEqual(self.keys[1:], [[made_up.key, "mine"]] * 3)
 
-    def test_the_new_key_of_a_task_that_its_job_lacks_names_the_first(self) -> None:
-        client = Client(self.serve("accepted refused", "refused", "duplicate"), "token")
-        client.submit([TaskRequest("batch", sleep_ms=1, job="j")] * 2)
-        [[_, first], [second], [third]] = self.keys
+    def test_the_new_key_of_a_jobs_task_names_the_first_though_nothing_was_stored(self) -> None:
+        client = Client(self.serve("refused", "refused", "duplicate"), "token")
+        client.submit([TaskRequest("batch", sleep_ms=1, job="j")])
+        [[first], [second], [third]] = self.keys
         self.assertRegex(f"{second} {third} ", f"^({first}-again-[0-9a-f]{{8}} ){{2}}$")
         self.assertNotEqual(second, third)
 

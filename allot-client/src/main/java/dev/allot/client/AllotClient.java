@@ -71,6 +71,7 @@ public final class AllotClient {
   private final ClientConfig config;
   private final Failover failover;
   private final JobParts.Unclosed unclosed = new JobParts.Unclosed();
+  private final OwedKeys owedKeys = new OwedKeys();
 
   public AllotClient(ClientConfig config) {
     this(config, null);
@@ -129,7 +130,7 @@ public final class AllotClient {
       Set<String> spoilt = new HashSet<>();
       for (SubmissionBatch batch : batches) {
         batch.refuseFollowersOf(spoilt);
-        poolServes = poolServes && batch.send(failover, parts);
+        poolServes = poolServes && batch.send(failover, parts, owedKeys);
         spoilt.addAll(batch.spoiltJobs());
         batch.copyOutcomesTo(outcomes);
       }
@@ -179,7 +180,8 @@ public final class AllotClient {
         return List.of();
       };
     }
-    return SubmissionBatch.of(request.tasks()).prepare(failover, request.partsOrDefault());
+    return SubmissionBatch.of(request.tasks())
+        .prepare(failover, request.partsOrDefault(), owedKeys);
   }
 
   public Submission submit(TaskRequest task) {

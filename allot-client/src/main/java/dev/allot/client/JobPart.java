@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What one call has yet to send of the jobs of one name. The pool keeps them open until then. */
 final class JobPart {
   /** As either client or a peer makes it. A user's own key may begin alike. */
-  private static final Pattern MADE_UP =
+  static final Pattern MADE_UP =
       Pattern.compile(
           SubmissionBatch.MADE_UP + "([0-9a-f-]{32,36}(-again-.{8})?|.+-[0-9a-f]{16}(-\\d+)?)");
 
@@ -86,6 +86,12 @@ final class JobPart {
             digests.computeIfPresent(task.lane(), (_, sum) -> sum - OpenPart.digestOf(key));
           }
         });
+  }
+
+  /** A job of the same name in another lane is another job. */
+  boolean sharesALaneWith(List<TaskRequest> tasks) {
+    return tasks.stream()
+        .anyMatch(task -> task.lane() != null && owedByLane.containsKey(task.lane()));
   }
 
   void withdraw() {

@@ -107,7 +107,11 @@ final class JobParts implements AutoCloseable {
 
   private void forEachPart(List<TaskRequest> tasks, BiConsumer<JobPart, List<TaskRequest>> action) {
     byName(tasks.stream().filter(task -> byJob.containsKey(task.job())))
-        .forEach((job, its) -> requireNonNull(byJob.get(job)).forEach(p -> action.accept(p, its)));
+        .forEach(
+            (job, its) ->
+                requireNonNull(byJob.get(job)).stream()
+                    .filter(part -> part.sharesALaneWith(its))
+                    .forEach(part -> action.accept(part, its)));
   }
 
   private static Map<String, List<TaskRequest>> byName(Stream<TaskRequest> tasks) {

@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,10 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tasks that go out in one request, and again until each has a final status or patience ends. */
 final class SubmissionBatch {
-  /** The pool knows a task that has such a key by its content, so the key may be drawn again. */
+  /** Such a key may be drawn again, in a form that names the first. */
   static final String MADE_UP = "auto-";
 
-  private static final String AGAIN = "-again-";
   private static final int MAX_TASKS = 10_000;
 
   /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
@@ -117,12 +116,8 @@ final class SubmissionBatch {
 
   /** Those with a task that is in conflict, or follows one. */
   Set<String> spoiltJobs() {
-    return jobsWith(outcome -> isFinal(outcome) && outcome.error() != null);
-  }
-
-  private Set<String> jobsWith(Predicate<Submission> outcome) {
     return IntStream.range(0, tasks.size())
-        .filter(index -> outcome.test(outcomes.get(index)))
+        .filter(index -> isFinal(outcomes.get(index)) && outcomes.get(index).error() != null)
         .mapToObj(index -> tasks.get(index).job())
         .filter(Objects::nonNull)
         .collect(Collectors.toCollection(HashSet::new));
@@ -159,8 +154,9 @@ final class SubmissionBatch {
   }
 
   /** Returns whether every task got a final status. */
-  boolean send(Failover failover, JobParts parts) {
+  boolean send(Failover failover, JobParts parts, OwedKeys owed) {
     List<Integer> sent = unsettled();
+    takeKeysFrom(owed);
     try {
       List<OpenPart> declared = parts.declare(sent.stream().map(given::get).toList());
       return send(failover, declared, encode(sent, declared));
@@ -170,19 +166,55 @@ final class SubmissionBatch {
       }
       throw e;
     } finally {
+      leaveKeysIn(owed);
       parts.settle(
           sent.stream().filter(index -> isFinal(outcomes.get(index))).map(given::get).toList());
     }
   }
 
-  Supplier<List<Submission>> prepare(Failover failover, List<OpenPart> parts) {
+  Supplier<List<Submission>> prepare(Failover failover, List<OpenPart> parts, OwedKeys owed) {
+    takeKeysFrom(owed);
     var unused = new AtomicReference<@Nullable Call>(encode(unsettled(), parts));
     return () -> {
       // Once it has been sent, some of its tasks may have their answers, or other keys.
       Call first = unused.getAndSet(null);
-      var _ = send(failover, parts, first != null ? first : encode(unsettled(), parts));
-      return outcomes;
+      if (first == null) {
+        forEachOpenMadeUpKey(owed::forget);
+      }
+      try {
+        var _ = send(failover, parts, first != null ? first : encode(unsettled(), parts));
+        return outcomes;
+      } finally {
+        leaveKeysIn(owed);
+      }
     };
+  }
+
+  private void takeKeysFrom(OwedKeys owed) {
+    if (owed.isEmpty()) {
+      return;
+    }
+    // Those that bring their keys come first, so that no other task takes one of them.
+    forEachOpenMadeUpKey(owed::forget);
+    for (int index : unsettled()) {
+      String key = given.get(index).key() == null ? owed.take(given.get(index)) : null;
+      if (key != null) {
+        tasks.set(index, given.get(index).withKey(key));
+      }
+    }
+  }
+
+  private void leaveKeysIn(OwedKeys owed) {
+    forEachOpenMadeUpKey(owed::remember);
+  }
+
+  private void forEachOpenMadeUpKey(BiConsumer<TaskRequest, String> action) {
+    for (int index : unsettled()) {
+      String key = requireNonNull(tasks.get(index).key());
+      if (JobPart.MADE_UP.matcher(key).matches()) {
+        action.accept(given.get(index), key);
+      }
+    }
   }
 
   private Call encode(List<Integer> open, List<OpenPart> parts) {
@@ -215,8 +247,7 @@ final class SubmissionBatch {
       }
       mayHaveArrived |= attempts.lastWasSent();
       open = unsettled();
-      Set<String> begun = open.isEmpty() ? Set.of() : begunJobs();
-      open.forEach(index -> redrawKeyIfRefused(index, begun));
+      open.forEach(this::redrawKeyIfRefused);
       if (open.isEmpty() || !attempts.prepareNext()) {
         return open.isEmpty();
       }
@@ -259,23 +290,15 @@ final class SubmissionBatch {
 
   /**
    * A key picks one of the lane's shards, and that one may be out of reach for long. A key that
-   * this client made up, and that nothing can have stored, is therefore replaced. Once its job
-   * lacks the task, the new key names the old, or it could fill another sender's gap too.
+   * this client made up, and that nothing can have stored, is therefore replaced. Its job may lack
+   * the task until a key names the old one.
    */
-  private void redrawKeyIfRefused(int index, Set<String> begunJobs) {
+  private void redrawKeyIfRefused(int index) {
     TaskRequest task = given.get(index);
     if (task.key() == null && outcomes.get(index).status() == Submission.Status.REFUSED) {
-      String first = requireNonNull(tasks.get(index).key()).replaceFirst(AGAIN + ".*", "");
-      tasks.set(
-          index,
-          task.job() != null && begunJobs.contains(task.job())
-              ? task.withKey(first + AGAIN + UUID.randomUUID().toString().substring(0, 8))
-              : keyed(task));
+      String old = requireNonNull(tasks.get(index).key());
+      tasks.set(index, task.job() != null ? task.withKey(OwedKeys.again(old)) : keyed(task));
     }
-  }
-
-  private Set<String> begunJobs() {
-    return jobsWith(outcome -> outcome.status() == Submission.Status.ACCEPTED);
   }
 
   private static TaskRequest keyed(TaskRequest task) {

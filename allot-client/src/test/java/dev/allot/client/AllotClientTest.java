@@ -66,10 +66,9 @@ class AllotClientTest {
   }
 
   @Test
-  void theNewKeyOfATaskThatItsJobLacksNamesTheFirst() throws IOException {
+  void theNewKeyOfAJobsTaskNamesTheFirstThoughNothingWasStored() throws IOException {
     TaskRequest task = UNKEYED.toBuilder().job("j").build();
-    ScriptedPeer.Step half = ScriptedPeer.each(one -> "k".equals(one.key()) ? ACCEPTED : REFUSED);
-    try (var peer = new ScriptedPeer(half, all(REFUSED), all(ACCEPTED))) {
+    try (var peer = new ScriptedPeer(all(REFUSED), all(REFUSED), all(ACCEPTED))) {
       List<Submission> outcomes = patient(peer).submit(List.of(task, task.withKey("k")));
 
       assertThat(outcomes.getFirst().key())

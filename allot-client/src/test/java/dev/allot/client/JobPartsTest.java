@@ -66,6 +66,36 @@ class JobPartsTest {
   }
 
   @Test
+  void aLaterCallNamesEachKeyThatItsJobStillLacksOnce() throws IOException {
+    var room = new AtomicInteger(1);
+    try (var peer = new ScriptedPeer(each(_ -> room.getAndDecrement() > 0 ? ACCEPTED : REFUSED))) {
+      AllotClient client = client(peer);
+      List<Submission> outcomes = client.submit(List.of(STEP, STEP, STEP));
+      List<String> first = peer.keys().getFirst();
+      room.set(100);
+      List<Submission> later =
+          client.submit(List.of(STEP, STEP.withKey(outcomes.get(1).key()), STEP));
+
+      assertThat(later.get(0).key()).startsWith(first.get(2) + "-again-");
+      assertThat(later.get(1).key()).startsWith(first.get(1));
+      assertThat(later.get(2).key()).doesNotContain("-again-");
+    }
+  }
+
+  @Test
+  void anOpenPartStaysOutOfARequestForItsNameInAnotherLane() throws IOException {
+    var room = new AtomicInteger(1);
+    try (var peer = new ScriptedPeer(each(_ -> room.getAndDecrement() > 0 ? ACCEPTED : REFUSED))) {
+      AllotClient client = client(peer);
+      client.submit(List.of(LARGE, LARGE));
+      room.set(100);
+      client.submit(STEP.toBuilder().lane("b").build());
+
+      assertThat(peer.parts.getLast()).isEmpty();
+    }
+  }
+
+  @Test
   void severalThreadsMaySendTheRestWhateverTheirKeysBeginWith() throws IOException {
     List<TaskRequest> tasks =
         Stream.of(0, 1, 2, 3, 4).map(item -> LARGE.withKey("auto-tune:" + item)).toList();
