@@ -112,7 +112,9 @@ final class JobEntry {
         || !with(answers, Submission.Status.UNKNOWN).isEmpty();
   }
 
-  /** Whether its sender says that the job lacks these, though others may have taken their place. */
+  /**
+   * Whether its sender says that the job lacks these. Below level 7, twins may have their places.
+   */
   boolean retries() {
     // A sender that gives a size may drop what is refused.
     return opened != null && size == 0 && tasks.values().stream().anyMatch(DeclaredTask::isRetry);

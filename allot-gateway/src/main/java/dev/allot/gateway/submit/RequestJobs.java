@@ -714,7 +714,9 @@ public final class RequestJobs {
   public void settle(List<Submission> answers, Runnable then) {
     Set<String> counted = new HashSet<>();
     entries.values().stream()
-        .filter(entry -> entry.grew(answers) || !entry.parts.isEmpty() || entry.retries())
+        .filter(
+            entry ->
+                entry.grew(answers) || !entry.parts.isEmpty() || (level < 7 && entry.retries()))
         .forEach(entry -> counted.add(entry.name.job()));
     for (int place = 0; place < members.size(); place++) {
       Submission.Status status = answers.get(place).status();

@@ -56,6 +56,12 @@ public final class Registry {
   /** The requests under way whose openings have named parts, and closed none. */
   private final SequencedSet<Entry> closedNoPart = new LinkedHashSet<>();
 
+  /**
+   * The requests under way that follow a job of their own. One that leaves no trace must not seal
+   * it against its own retry. If this is forgotten, the follower's letter seals it.
+   */
+  private final SequencedSet<Entry> sealers = new LinkedHashSet<>();
+
   /** The parts that only one request has named, which alone may take them back. */
   private final SequencedMap<PartOfJob, Long> soleOpeners = new LinkedHashMap<>();
 
@@ -106,7 +112,9 @@ public final class Registry {
     // A seal keeps a job from growing behind a follower, so what it gains before one does no harm.
     record.neverExtended = record.endings == 0 || (state.level >= 7 && record.neverExtended);
     record.successUndone = false;
-    record.sealed |= Boolean.TRUE.equals(opening.seals());
+    if (Boolean.TRUE.equals(opening.seals())) {
+      noteSealer(new Entry(request, opening.name()));
+    }
     if (!Boolean.FALSE.equals(opening.anyHeld())) {
       record.heldOnlyBy = record.noneSentHeld ? Long.valueOf(request) : null;
     }
@@ -156,6 +164,13 @@ public final class Registry {
     return Boolean.TRUE.equals(part.last()) && !records.hasClosed(record, part.part())
         ? record.triesAt(part.part()).stream()
         : Stream.of(part.part()).filter(record.openParts::containsKey);
+  }
+
+  private void noteSealer(Entry entry) {
+    sealers.add(entry);
+    if (sealers.size() > SETTLED_KEPT) {
+      sealers.removeFirst();
+    }
   }
 
   private void noteOpener(long request, JobRecord record, String part) {
@@ -291,7 +306,8 @@ public final class Registry {
                 .allMatch(each -> each.stage() == RecordRow.Stage.UNDER_WAY);
     outcome.tallies().forEach(record::count);
     record.doubt(outcome.accepted().size());
-    record.cancelled &= outcome.accepted().isEmpty() || isOverdue(gap);
+    record.cancelled &=
+        outcome.accepted().isEmpty() || isOverdue(gap) || record.control.closed() != null;
     checks.forget(record, request);
     if (outcome.unsure()) {
       records.recount(record);
@@ -303,6 +319,7 @@ public final class Registry {
     record.settleHolds(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
+    record.sealed |= sealers.remove(new Entry(request, outcome.job())) && keepsGap;
     Set<Long> earlier =
         record.gaps.keySet().stream()
             .takeWhile(other -> gap != null && other != request)

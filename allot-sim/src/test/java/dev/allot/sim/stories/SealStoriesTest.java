@@ -160,6 +160,61 @@ class SealStoriesTest {
   }
 
   @Test
+  void aCancelStandsThoughARequestBeforeItIsSettledLate() {
+    var stalled = new AtomicBoolean(true);
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                stalled.get()
+                    && envelope.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.SettleJobs);
+    stage.send(List.of(FIRST), OPEN);
+    cancel(stage, "j");
+    stalled.set(false);
+    stage.world.runForMs(20_000);
+
+    assertIsShutOut(LATER, "was cancelled");
+    assertThat(job(stage, "j").state()).isEqualTo(Job.State.FAILED);
+  }
+
+  @Test
+  void aJobThatWasWholeWhenItWasCancelledSaysWhyItTakesNoMore() {
+    stage.submit(List.of(FIRST));
+    cancel(stage, "j");
+
+    assertIsShutOut(LATER, "was cancelled");
+  }
+
+  @Test
+  void aRequestThatAFullLaneRefusesMayComeAgainThoughItFollowsItsOwnJob() {
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 1L)));
+    String first =
+        stage.submit(List.of(FIRST.toBuilder().lane("narrow").hold(true).build())).getFirst();
+    List<TaskRequest> more =
+        List.of(
+            LATER.toBuilder().lane("narrow").build(), FOLLOWER.toBuilder().lane("narrow").build());
+    assertThat(stage.send(more)).allMatch(answer -> answer.id() == null);
+
+    assertThat(stage.send(more))
+        .map(answer -> answer.error().code())
+        .startsWith(ApiError.Code.LANE_FULL)
+        .doesNotContain(ApiError.Code.CONFLICT);
+    assertThat(stage.task(first).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
+  void aRetryThatIsRefusedTooLeavesNoJobBehind() {
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 1L)));
+    stage.submit(List.of(FIRST.toBuilder().lane("narrow").hold(true).build()));
+    stage.send(List.of(sleep("other", 1).lane("narrow").key("auto-x-again-00000001").build()));
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.jobs(null)).map(Job::job).containsExactly("j");
+  }
+
+  @Test
   void aNameInTwoLanesIsRefusedAndStoresNothing() {
     assertThatThrownBy(() -> stage.send(List.of(FIRST, FIRST.toBuilder().lane("b").build())))
         .hasMessageContaining("'j' is in the lanes a and b");
