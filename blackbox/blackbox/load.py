@@ -15,6 +15,16 @@ from blackbox.tree import is_under
 MOST_UNFINISHED = 1500
 
 
+def _with_one_lane_a_job(requests: list[Json]) -> list[list[Json]]:
+    """The fewest requests in which no job's name is in two lanes."""
+    places: dict[str, dict[str, int]] = {}
+    groups: dict[int, list[Json]] = {0: []}
+    for request in requests:
+        lanes = places.setdefault(request["job"], {}) if "job" in request else {}
+        groups.setdefault(lanes.setdefault(request["lane"], len(lanes)), []).append(request)
+    return list(groups.values())
+
+
 class Follower:
     """Follows the result feed with one cursor, through a random peer each time."""
 
@@ -101,7 +111,13 @@ class Load:
         self.watchers.add(name, 0.05, self._followers[-1].step)
 
     def send(self, client: Client, url: str, requests: list[Json]) -> Call:
-        """Submits once. What is refused is dropped; what is unknown is sent again until stored."""
+        """Submits once. What is refused is dropped; what is unknown is sent again until stored.
+
+        Jobs of one name in several lanes take a request each, and the last call is returned.
+        """
+        return [self._send(client, url, some) for some in _with_one_lane_a_job(requests)][-1]
+
+    def _send(self, client: Client, url: str, requests: list[Json]) -> Call:
         call = client.submit(url, requests)
         with self._lock:
             for request, outcome in zip(requests, outcomes(call), strict=True):

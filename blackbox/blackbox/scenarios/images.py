@@ -134,11 +134,11 @@ def moved_tag(stage: Stage) -> None:
     submit("--job new")
     stage.require("images", outputs_of("new") == (1, {"two"}), "a new job has the new image")
     stage.require("images", outputs_of("array") == (6, {"one"}), "a job has one image")
-    stage.pool.allot("job", "rerun", "array")
-    jobs = {each["job"] for each in stage.ask("GET", "/v1/jobs", lane=LANE).reply["jobs"]}
-    [rerun] = jobs - {"array", "sole", "new"}
-    stage.require("images", outputs_of(rerun) == (6, {"one"}), "so has its rerun")
     registry.stop()
     submit("--job array --array 1-7", 1)
     registry.start()
     stage.require("images", outputs_of("array") == (7, {"one"}), "a job grows with no registry")
+    stage.pool.allot("job", "rerun", "array")
+    jobs = {each["job"] for each in stage.ask("GET", "/v1/jobs", lane=LANE).reply["jobs"]}
+    [rerun] = jobs - {"array", "sole", "new"}
+    stage.require("images", outputs_of(rerun) == (7, {"one"}), "its rerun has that image too")

@@ -28,6 +28,12 @@ def jobs(stage: Stage) -> None:
         lambda: stage.pool.client.call(url, "POST", "/v1/jobs/cancel", body).status == 200, HEAL_S
     )
     stage.require("jobs", cancelled, "the job can be cancelled")
+    late = stage.ask(
+        "POST", "/v1/tasks", {"tasks": [stage.tasks.synthetic("batch", 1, job=doomed)]}
+    )
+    (outcome,) = late.reply["tasks"]
+    shut_out = (outcome["status"], outcome.get("error", {}).get("code")) == ("refused", "conflict")
+    stage.require("jobs", shut_out, f"it then takes no new task: {outcome}")
 
 
 @scenario()

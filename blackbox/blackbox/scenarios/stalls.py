@@ -38,13 +38,14 @@ def stalled_peer(stage: Stage) -> None:
 def at_most_once_losses(stage: Stage) -> None:
     """Peers die or stall amid short at-most-once commands, which have half of each one's slots."""
     stage.found()
-    make, (job, short_job, _) = stage.tasks.command, stage.tasks.jobs
+    make, short_job = stage.tasks.command, stage.tasks.jobs[0]
 
     def lost() -> int:
         return sum(job["lost"] for job in stage.ask("GET", "/v1/jobs").reply["jobs"])
 
     counts: list[int] = []
-    for fault in ("kill", "kill", "kill", "die", "pause", "kill"):
+    for number, fault in enumerate(("kill", "kill", "kill", "die", "pause", "kill")):
+        job = f"{stage.tasks.prefix}long{number}"
         long = stage.store([make("batch", 600_000, job=job) for _ in range(5 * HELD_SLOTS)])
         stage.await_reports(long, "start")
         (victim,) = stage.pick(1)
