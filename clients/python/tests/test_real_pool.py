@@ -39,7 +39,7 @@ class RealPoolTest(PoolTestCase):
     def test_a_job_ends_though_a_full_lane_refuses_tasks_that_have_no_keys(self) -> None:
         client = Client(self.urls, self.token, patience_s=1)
         blockers = client.submit([TaskRequest("narrow", sleep_ms=1, job="full", hold=True)] * 2)
-        tasks = [TaskRequest("narrow", sleep_ms=1, job="keyless", stdin="x" * 400_000)] * 5
+        tasks = [TaskRequest("narrow", sleep_ms=1, job="keyless", stdin="x" * 250_000)] * 5
         self.assertEqual({each.status for each in client.submit(tasks)}, {"refused"})
         for blocker in blockers:
             client.cancel(blocker.id or "")
