@@ -243,7 +243,8 @@ public final class Rerunner {
         conflict(
             "the job lost tasks or its record in a recovery; submit the work under a new name");
       } else if (!record.whole()) {
-        conflict("the job is not whole; send it again under its name first, or close it");
+        conflict(
+            "the job is not whole; close it first or, unless it was cancelled, send it again under its name");
       } else if (Boolean.TRUE.equals(request.followers()) && wanted < job.unsuccessful()) {
         conflict(
             "its followers would be cancelled again, as this leaves out tasks that did not succeed; take the states failed, cancelled and lost");

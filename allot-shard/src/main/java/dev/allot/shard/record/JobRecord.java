@@ -250,7 +250,7 @@ public final class JobRecord {
       return null;
     }
     if (cancelled || control.closed() != null) {
-      return "was cancelled, and takes no new task; rerun it, or use another name";
+      return "was cancelled, and takes no new task; rerun its cancelled tasks, or use another name";
     }
     return whole() || abandoned
         ? "is sealed, as a task follows it or it was rerun, and takes no new task; use another name, or send followers last"

@@ -744,6 +744,19 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"REFILL", "OLD_COPY"})
+  void soDoesACancelThatIsForGood(Kind kind) {
+    String job = jobAt(kept);
+    String id = insist(on(lost, sleep(job, 3_600_000).build()));
+    Runnable goBack = Disasters.prepare(stage, kind, lost);
+    PipelineStage.cancel(stage, job);
+    goBack.run();
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.states(List.of(id))).containsExactly(Task.State.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFILL", "OLD_COPY"})
   void anAttemptsNumberIsNotGivenAgain(Kind kind) {
     String job = jobAt(kept);
     List<Integer> tokens = new ArrayList<>();

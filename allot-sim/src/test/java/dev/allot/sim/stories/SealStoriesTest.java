@@ -215,6 +215,59 @@ class SealStoriesTest {
   }
 
   @Test
+  void aCycleWithinARequestIsRefusedAndStoresNothing() {
+    TaskRequest back = FIRST.toBuilder().after(List.of("f")).build();
+    Stage.assertFails(() -> stage.send(List.of(back, FOLLOWER)), ApiError.Code.INVALID);
+
+    assertThat(stage.jobs(null)).isEmpty();
+  }
+
+  @Test
+  void soIsOneThroughAJobThatIsStillOpen() {
+    stage.send(List.of(FIRST), OPEN);
+    stage.submit(List.of(FOLLOWER));
+    TaskRequest back = LATER.toBuilder().after(List.of("f")).build();
+
+    assertThatThrownBy(() -> stage.send(List.of(back), OPEN)).hasMessageContaining("cycle");
+    stage.send(List.of(LATER), LAST);
+    stage.world.runForMs(10_000);
+    assertThat(stage.jobs(null)).map(Job::state).containsOnly(Job.State.SUCCEEDED);
+  }
+
+  @Test
+  void twoOpenJobsCannotComeToFollowEachOtherAtOneMoment() {
+    stage.submit(List.of(FIRST.toBuilder().jobSize(2).build()));
+    stage.submit(1, sleep("f", 1).jobSize(2).build());
+    List<ApiError> errors = new ArrayList<>();
+
+    for (TaskRequest task : List.of(FOLLOWER, LATER.toBuilder().after(List.of("f")).build())) {
+      stage
+          .pool
+          .host(0)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(List.of(task), reply), Reply.of(_ -> {}, errors::add));
+    }
+    stage.world.runForMs(20_000);
+
+    assertThat(errors).isNotEmpty().allMatch(error -> error.message().contains("cycle"));
+  }
+
+  @Test
+  void aRetryFillsOnlyItsOwnGapAndAnIdenticalTaskNone() {
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, true, 1, null, 1L)));
+    TaskRequest task = sleep("j", 1).lane("narrow").build();
+    stage.send(List.of(task, task.withKey("auto-ann"), task.withKey("auto-bob")));
+    stage.send(List.of(task.withKey("auto-ann-again-00000001")));
+    assertThat(job(stage, "j").missing()).isEqualTo(2);
+
+    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 9L)));
+    stage.send(List.of(task.withKey("auto-ann-again-00000002"), task));
+    assertThat(job(stage, "j").missing()).isEqualTo(1);
+    stage.send(List.of(task.withKey("auto-bob-again-00000001")));
+    assertThat(job(stage, "j").missing()).isZero();
+  }
+
+  @Test
   void aNameInTwoLanesIsRefusedAndStoresNothing() {
     assertThatThrownBy(() -> stage.send(List.of(FIRST, FIRST.toBuilder().lane("b").build())))
         .hasMessageContaining("'j' is in the lanes a and b");

@@ -265,7 +265,7 @@ final class JobRerunCommand extends Subcommand {
     }
     if (!JobText.gaps(counts).isEmpty()) {
       throw new CommandException(
-          "the job is not whole (%s); send it again under its name first, or close it"
+          "the job is not whole (%s); close it first or, unless it was cancelled, send it again under its name"
               .formatted(JobText.summary(counts)));
     }
   }
