@@ -111,6 +111,7 @@ class Tracker:
         self._audit_at = time.monotonic() + _AUDIT_PERIOD_S
         self.closed = False
         self._sealed = False
+        self._dropped = False
         self._cancels_all = False
         self._inherited = False
         # By their tasks' keys. An entry is open until its future is done.
@@ -161,7 +162,7 @@ class Tracker:
         return entry.future
 
     def _expect_more(self) -> None:
-        if not (self.closed or self._sealed):
+        if not (self.closed or self._sealed or self._dropped):
             self._keeper.may_grow = True
             self._keeper.keep_open()
 
@@ -174,6 +175,11 @@ class Tracker:
 
     def seal(self) -> None:
         self._sealed = True
+        self.rest()
+
+    def drop(self) -> None:
+        """Its executor is gone, though a `map` may still add calls."""
+        self._dropped = True
         self.rest()
 
     def close_at_exit(self) -> None:

@@ -1,7 +1,7 @@
 """Python calls as tasks of a pool, behind the interface of `concurrent.futures`."""
 
-import concurrent.futures as futures
 import atexit
+import concurrent.futures as futures
 import itertools
 import os
 import secrets
@@ -99,10 +99,10 @@ class Executor(futures.Executor):
         # A wrong URL, token or lane shows by now. Later the executor waits out any outage.
         client.jobs(template.lane, self.job)
         _executors.add(self)
-        self._seal_when_dropped()
+        self._end_job_when_dropped()
 
-    def _seal_when_dropped(self) -> None:
-        weakref.finalize(self, self._tracker.seal).atexit = False
+    def _end_job_when_dropped(self) -> None:
+        weakref.finalize(self, self._tracker.drop).atexit = False  # type: ignore[misc]
 
     @property
     def job(self) -> str:
@@ -188,7 +188,7 @@ def _start_afresh() -> None:
         inherited, executor._tracker = executor._tracker, executor._new_tracker()
         inherited.leave_to_parent()
         executor._tracker.closed = inherited.closed
-        executor._seal_when_dropped()
+        executor._end_job_when_dropped()
 
 
 @atexit.register
