@@ -98,7 +98,8 @@ class JobEndingsTest {
     assertThat(wait.join().exitCode()).isEqualTo(1);
     assertThat(wait.join().err()).endsWith("1 succeeded, 2 tasks not sent\n");
 
-    shell.typing(ONE_OF_THREE.repeat(3)).ok("submit --lane a --job half --wait --json-lines -");
+    Shell resuming = shell.typing(ONE_OF_THREE.repeat(3));
+    assertThat(resuming.fails("submit --lane a --job half --wait --json-lines -")).contains("was cancelled");
   }
 
   @Test
@@ -282,7 +283,7 @@ class JobEndingsTest {
 
   @Test
   void norOfOneThatHasNoNameAndTakesSeveralRequests() {
-    Shell typing = shell.typing("{}\n".repeat(5_000) + "{\"lane\": \"typo\"}\n");
+    Shell typing = shell.typing("{}\n".repeat(5_000) + "{\"after\": [\"nothing\"]}\n");
 
     assertThat(typing.fails("submit --lane a --needs nothing --json-lines - -- true"))
         .contains("line 5001", "\n0 of 5,001 tasks");

@@ -111,11 +111,6 @@ public final class JobSender {
     if (total == 0) {
       throw ApiException.invalid("the job has no tasks");
     }
-    if (unsentByLane.size() > 1) {
-      throw ApiException.invalid(
-          "the tasks are in the lanes %s, but a job has one lane; send each lane's as a job of its own"
-              .formatted(String.join(", ", unsentByLane.keySet())));
-    }
     if (anyPositions && name != null && withOwnKeys < total && mayBeKeyedByLine(name)) {
       throw ApiException.invalid(
           "job %s has tasks with no position, so these lines could be those or new ones; give each line a key, such as %<s:LINE to repeat a task and %<s:POSITION to add one"
@@ -387,6 +382,11 @@ public final class JobSender {
     keyHashes.add(JobKeys.hash(item, job));
     numbers.add(item.number());
     unsentByLane.merge(task.lane(), 1L, Long::sum);
+    if (unsentByLane.size() > 1) {
+      throw ApiException.invalid(
+          "%s: lane: '%s' is not that of the earlier tasks, and a job has one lane; send each lane's tasks as a job of their own"
+              .formatted(item.origin().get(), task.lane()));
+    }
     withOwnKeys += task.key() == null ? 0 : 1;
     anyPositions |= isMoved(item);
 
@@ -487,7 +487,7 @@ public final class JobSender {
   private ApiException stopped(ApiError.Code code, String cause, String job) {
     String advice =
         switch (code) {
-          case CONFLICT -> " To run the others, give another name with --job.";
+          case CONFLICT -> " The name is taken by other tasks; give another with --job.";
           case UNAVAILABLE, LANE_FULL -> howToResume(job);
           default -> stored.get() == 0 ? "" : howToResume(job);
         };

@@ -197,8 +197,8 @@ public final class RequestJobs {
   public void open(String visible, int shardCount, Runnable then, Consumer<ApiError> onError) {
     ListMultimap<String, JobRef> byName = Multimaps.index(entries.keySet(), JobRef::job);
     for (Collection<JobRef> same : byName.asMap().values()) {
-      // A job from an earlier level is still rerun in all its lanes.
-      if (same.size() > 1 && level >= 7 && rerun == null) {
+      // Reruns in several lanes are announced together, by parts alone.
+      if (same.size() > 1 && level >= 7 && rerun == null && !members.isEmpty()) {
         onError.accept(inSeveralLanes(List.copyOf(same)));
         return;
       }
