@@ -447,7 +447,8 @@ class EndToEndTest {
 
   @Test
   void thePoolsRefusalOfAJobNamesTheLine() {
-    Shell typist = shell.typing("{\"lane\": \"batch\"}\n\n{\"lane\": \"batch\", \"after\": [\"nowhere\"]}\n");
+    Shell typist =
+        shell.typing("{\"lane\": \"batch\"}\n\n{\"lane\": \"batch\", \"after\": [\"nowhere\"]}\n");
 
     assertThat(typist.fails("submit --sleep 1ms --json-lines -"))
         .contains("line 3", "nowhere", "0 of 2 tasks");

@@ -99,7 +99,8 @@ class JobEndingsTest {
     assertThat(wait.join().err()).endsWith("1 succeeded, 2 tasks not sent\n");
 
     Shell resuming = shell.typing(ONE_OF_THREE.repeat(3));
-    assertThat(resuming.fails("submit --lane a --job half --wait --json-lines -")).contains("was cancelled");
+    assertThat(resuming.fails("submit --lane a --job half --wait --json-lines -"))
+        .contains("was cancelled");
   }
 
   @Test

@@ -173,7 +173,9 @@ class PipelinesTest {
     List<TaskRequest> tasks = new ArrayList<>();
     for (int n = 0; n < 200; n++) {
       tasks.add(
-          TaskRequest.builder(n / 10 % 2 == 0 ? "a" : "b").job("same").key("k" + (n / 20 * 10 + n % 10))
+          TaskRequest.builder(n / 10 % 2 == 0 ? "a" : "b")
+              .job("same")
+              .key("k" + (n / 20 * 10 + n % 10))
               .sleepMs(0L)
               .build());
     }

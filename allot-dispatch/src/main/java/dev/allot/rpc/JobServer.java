@@ -182,7 +182,7 @@ final class JobServer {
     JobControl control =
         before != null && jobs.hasOutgrown(set.scope())
             ? before.control()
-            : jobs.home.setControl(job, set.expected(), set.next(), view.level());
+            : jobs.home.setControl(job, set.expected(), set.next());
     if (before != null && control != null && !control.equals(before.control())) {
       audit(jobs, before, set);
     }

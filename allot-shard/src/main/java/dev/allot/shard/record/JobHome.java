@@ -94,7 +94,7 @@ public final class JobHome {
 
   public void receive(Letter.SiblingExpired answer) {
     JobRecord record = records.find(answer.job());
-    if (record != null && record.expiredSiblings.add(answer.sibling())) {
+    if (record != null && record.siblings.expired.add(answer.sibling())) {
       records.save(record);
       if (hasExpired(record) && siblingsInTheWay(record).isEmpty()) {
         expireIfDue(record);
@@ -104,8 +104,8 @@ public final class JobHome {
 
   public void receive(Letter.SiblingLeft news) {
     JobRecord record = records.named(news.job());
-    if (record != null && record.jointSum(news.expired()) == news.jointSum()) {
-      record.endJointRequests(news.expired());
+    if (record != null && record.siblings.jointSum(news.expired()) == news.jointSum()) {
+      record.siblings.endJointRequests(news.expired());
       records.save(record);
     }
   }
@@ -138,14 +138,14 @@ public final class JobHome {
    * Sets a job's control if it is still at that version, so a late copy of the call changes
    * nothing. Answers with the one that it then has, or null if the job is gone.
    */
-  public @Nullable JobControl setControl(JobRef job, long expected, JobControl next, int level) {
+  public @Nullable JobControl setControl(JobRef job, long expected, JobControl next) {
     JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
     if (record != null && record.control.version() == expected) {
       record.control = next;
       // The upgrade may have finished between the steps of a cancel.
       record.cancelled |= next.closed() != null;
       record.sealed |= next.closed() != null;
-      record.noneSentHeld |= level >= 6 && next.releasedIn() == next.version();
+      record.noneSentHeld |= next.releasedIn() == next.version();
       records.save(record);
       spreadControl(record);
     }
@@ -232,12 +232,13 @@ public final class JobHome {
   }
 
   private void takeLeaveOfSiblings(JobRecord record) {
-    if (state.level >= 6 && record.siblings.size() <= MOST_SIBLINGS_TOLD) {
-      for (JobRef sibling : record.siblings) {
-        if (sibling.livesIn(state.lanes) && record.jointSum(sibling) != 0) {
+    if (record.siblings.all.size() <= MOST_SIBLINGS_TOLD) {
+      for (JobRef sibling : record.siblings.all) {
+        if (sibling.livesIn(state.lanes) && record.siblings.jointSum(sibling) != 0) {
           mail.post(
               sibling.homeIn(state.lanes),
-              new Letter.SiblingLeft(sibling, record.ref.name(), record.jointSum(sibling)));
+              new Letter.SiblingLeft(
+                  sibling, record.ref.name(), record.siblings.jointSum(sibling)));
         }
       }
     }
@@ -247,7 +248,7 @@ public final class JobHome {
   private List<JobRef> siblingsInTheWay(JobRecord record) {
     return record.state() == Job.State.SUCCEEDED
         ? List.of()
-        : Sets.difference(record.siblings, record.expiredSiblings).stream()
+        : Sets.difference(record.siblings.all, record.siblings.expired).stream()
             .filter(sibling -> sibling.livesIn(state.lanes))
             .toList();
   }

@@ -6,22 +6,17 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
-import dev.allot.api.OpenPart;
 import dev.allot.shard.job.Gates;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.Letter;
 import dev.allot.spec.WaitKind;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +30,6 @@ public final class JobRecord {
   static final String GAINED_A_LANE =
       "which has gained a lane since; rerun this task to wait for all of it";
 
-  private static final int CLOSED_PARTS_KEPT = 100;
-
   public final JobRef ref;
   public final long id;
 
@@ -46,17 +39,8 @@ public final class JobRecord {
   /** By the numbers of their requests, the oldest first. */
   final Map<Long, RecordRow.Gap> gaps = new LinkedHashMap<>();
 
-  /** By name, with how many tasks each has said are still to be sent. */
-  final Map<String, Long> openParts = new LinkedHashMap<>();
-
-  /** Of the open parts that gave one, the digest of the keys that are still to come. */
-  final Map<String, Long> owedDigests = new LinkedHashMap<>();
-
-  /** The hashes of the latest names that were closed, which a late request must not open again. */
-  private final List<Long> closedParts = new ArrayList<>();
-
-  /** Those that have left that list since it was read, and get rows of their own. */
-  final List<Long> partsToShelve = new ArrayList<>();
+  final DeclaredParts parts = new DeclaredParts();
+  final Siblings siblings = new Siblings(gaps::containsKey);
 
   /** The most tasks that a sender has said it has. */
   long size;
@@ -78,18 +62,6 @@ public final class JobRecord {
 
   /** Whether a sender has said that it has lost tasks for good. */
   boolean abandoned;
-
-  /** The jobs of its name in the other lanes to which it was sent. */
-  final Set<JobRef> siblings = new LinkedHashSet<>();
-
-  /** Those of them that have been found to have no task or result left. */
-  final Set<JobRef> expiredSiblings = new LinkedHashSet<>();
-
-  /** Those of its siblings that were named since it was last whole, and by which request. */
-  private final Map<JobRef, Long> newSiblings = new LinkedHashMap<>();
-
-  /** By sibling. */
-  private final Map<JobRef, RecordRow.JointRequests> jointRequests = new LinkedHashMap<>();
 
   /** The job whose tasks it repeats. */
   @Nullable JobRef origin;
@@ -155,19 +127,14 @@ public final class JobRecord {
     id = row.id();
     tallies.putAll(row.tallies());
     gaps.putAll(row.gaps());
-    openParts.putAll(row.openParts());
-    owedDigests.putAll(requireNonNullElse(row.owedDigests(), Map.of()));
-    closedParts.addAll(row.closedParts());
+    parts.load(row);
     size = row.size();
     unlisted = row.unlisted();
     discounted = row.discounted();
     doubtful = row.doubtful();
     cancelled = row.cancelled();
     abandoned = row.abandoned();
-    siblings.addAll(row.siblings());
-    expiredSiblings.addAll(row.expiredSiblings());
-    row.newSiblings().forEach(one -> newSiblings.put(one.job(), one.request()));
-    row.jointRequests().forEach(joint -> jointRequests.put(joint.sibling(), joint));
+    siblings.load(row);
     origin = row.origin();
     mend = row.mend();
     followers = row.followers();
@@ -192,16 +159,16 @@ public final class JobRecord {
         id,
         new TreeMap<>(tallies),
         new LinkedHashMap<>(gaps),
-        new LinkedHashMap<>(openParts),
-        List.copyOf(closedParts),
+        new LinkedHashMap<>(parts.open),
+        parts.latelyClosed(),
         size,
         unlisted,
         discounted,
         doubtful,
         cancelled,
         abandoned,
-        List.copyOf(siblings),
-        List.copyOf(expiredSiblings),
+        List.copyOf(siblings.all),
+        List.copyOf(siblings.expired),
         origin,
         mend,
         followers,
@@ -210,13 +177,10 @@ public final class JobRecord {
         census,
         control.orNull(),
         followedByItem,
-        newSiblings.entrySet().stream()
-            .filter(_ -> !whole())
-            .map(one -> new RecordRow.NewSibling(one.getKey(), one.getValue()))
-            .toList(),
-        new LinkedHashMap<>(Maps.filterKeys(owedDigests, openParts::containsKey)),
+        whole() ? List.of() : siblings.newlyNamed(),
+        new LinkedHashMap<>(Maps.filterKeys(parts.owedDigests, parts.open::containsKey)),
         recount,
-        List.copyOf(Maps.filterKeys(jointRequests, siblings::contains).values()),
+        siblings.jointRequests(),
         noneSentHeld ? true : null,
         heldOnlyBy,
         neverExtended ? true : null,
@@ -258,7 +222,7 @@ public final class JobRecord {
   }
 
   public List<JobRef> siblings() {
-    return List.copyOf(siblings);
+    return List.copyOf(siblings.all);
   }
 
   public JobControl control() {
@@ -270,7 +234,7 @@ public final class JobRecord {
     Hasher digest = Hashing.murmur3_128().newHasher();
     digest.putLong(id).putLong(total().tasks()).putLong(size).putLong(unlisted);
     gaps.keySet().forEach(digest::putLong);
-    openParts.keySet().forEach(part -> digest.putLong(hash(part)));
+    parts.open.keySet().forEach(part -> digest.putLong(DeclaredParts.hash(part)));
     return digest.hash().asLong();
   }
 
@@ -300,34 +264,9 @@ public final class JobRecord {
 
   /** If one of these has no record, that is yet to come. Any other sibling's has expired. */
   public List<JobRef> newSiblings() {
-    return state().ended() ? List.of() : List.copyOf(newSiblings.keySet());
-  }
-
-  /** Call it before the request's gap is entered. */
-  void addSibling(JobRef job, long request) {
-    if (!hasJointRequest(job, request)) {
-      jointRequests.put(
-          job, new RecordRow.JointRequests(job, jointSum(job) + hash(request), request));
-    }
-    expiredSiblings.remove(job);
-    if (siblings.add(job) || newSiblings.containsKey(job)) {
-      newSiblings.merge(job, request, (a, b) -> a.equals(b) ? a : RecordRow.NewSibling.SEVERAL);
-    }
-  }
-
-  /** A request stores a task only once all its siblings are open. */
-  void settleSiblings(long request, Settlement outcome) {
-    for (JobRef job : outcome.unjoinedSiblings()) {
-      if (hasJointRequest(job, request)) {
-        jointRequests.put(job, new RecordRow.JointRequests(job, jointSum(job) - hash(request), 0));
-      }
-    }
-    outcome.unusedSiblings().stream()
-        .filter(job -> newSiblings.remove(job, request))
-        .forEach(siblings::remove);
-    if (!outcome.accepted().isEmpty()) {
-      newSiblings.values().removeIf(namer -> namer == request);
-    }
+    return state().ended()
+        ? List.of()
+        : siblings.newlyNamed().stream().map(RecordRow.NewSibling::job).toList();
   }
 
   void settleHolds(long request, Settlement outcome) {
@@ -337,31 +276,12 @@ public final class JobRecord {
     }
   }
 
-  private boolean hasJointRequest(JobRef sibling, long request) {
-    RecordRow.JointRequests joint = jointRequests.get(sibling);
-    return joint != null && (joint.latest() == request || gaps.containsKey(request));
-  }
-
-  void endJointRequests(JobRef sibling) {
-    jointRequests.put(sibling, new RecordRow.JointRequests(sibling, 0, 0));
-  }
-
-  /** Whether all that it had with the sibling have expired there, or were taken back. */
-  boolean jointRequestsHaveEnded(JobRef sibling) {
-    return jointRequests.containsKey(sibling) && jointSum(sibling) == 0;
-  }
-
-  long jointSum(JobRef sibling) {
-    RecordRow.JointRequests joint = jointRequests.get(sibling);
-    return joint == null ? 0 : joint.sum();
-  }
-
   public boolean recounting() {
     return recount != null && !recount.awaited().isEmpty();
   }
 
   public List<String> openParts() {
-    return List.copyOf(openParts.keySet());
+    return List.copyOf(parts.open.keySet());
   }
 
   public @Nullable JobRef origin() {
@@ -411,60 +331,6 @@ public final class JobRecord {
                 : gap);
   }
 
-  void openPart(String name, long remaining) {
-    openParts.put(name, remaining);
-  }
-
-  boolean hasLatelyClosed(String part) {
-    return closedParts.contains(hash(part));
-  }
-
-  boolean mayHaveClosedMore() {
-    return closedParts.size() == CLOSED_PARTS_KEPT;
-  }
-
-  /** Closes each part whose rest these keys complete. Any other key only keeps it open. */
-  void countTowardOtherParts(Set<String> keys, @Nullable String own) {
-    for (String part : List.copyOf(owedDigests.keySet())) {
-      if (!part.equals(own)
-          && owedDigests.merge(part, -keys.stream().mapToLong(OpenPart::digestOf).sum(), Long::sum)
-              == 0) {
-        closeOne(part);
-      }
-    }
-  }
-
-  /** Names that differ only after their last slash are tries at sending the same tasks. */
-  void closePart(String name) {
-    Stream.concat(triesAt(name).stream(), Stream.of(name)).forEach(this::closeOne);
-  }
-
-  List<String> triesAt(String name) {
-    return openParts.keySet().stream().filter(part -> stemOf(part).equals(stemOf(name))).toList();
-  }
-
-  private static String stemOf(String part) {
-    return part.contains("/") ? part.substring(0, part.lastIndexOf('/') + 1) : part;
-  }
-
-  private void closeOne(String name) {
-    openParts.remove(name);
-    if (!closedParts.contains(hash(name))) {
-      closedParts.add(hash(name));
-    }
-    if (closedParts.size() > CLOSED_PARTS_KEPT) {
-      partsToShelve.add(closedParts.removeFirst());
-    }
-  }
-
-  static long hash(String part) {
-    return Hashing.murmur3_128().hashUnencodedChars(part).asLong();
-  }
-
-  private static long hash(long request) {
-    return Hashing.murmur3_128().hashLong(request).asLong();
-  }
-
   long declaredSize() {
     return gaps.values().stream().mapToLong(RecordRow.Gap::size).reduce(size, Math::max);
   }
@@ -472,7 +338,7 @@ public final class JobRecord {
   /** Whether it has every task that any sender has declared. */
   public boolean whole() {
     boolean counted = gaps.isEmpty() && !recounting();
-    return counted && openParts.isEmpty() && unlisted == 0 && tasksCounted() >= size;
+    return counted && parts.open.isEmpty() && unlisted == 0 && tasksCounted() >= size;
   }
 
   boolean becameWhole() {
@@ -484,7 +350,7 @@ public final class JobRecord {
     long declared =
         unlisted
             + gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum()
-            + openParts.values().stream().mapToLong(Long::longValue).sum();
+            + parts.open.values().stream().mapToLong(Long::longValue).sum();
     return Math.max(declared, declaredSize() - tasksCounted());
   }
 
@@ -578,7 +444,7 @@ public final class JobRecord {
   /** The answer to a follower, or null while it must wait. */
   public Letter.@Nullable Verdict verdictOn(Letter.Follow follower) {
     Integer known = follower.on().siblings();
-    if (known != null && siblings.size() > known) {
+    if (known != null && siblings.all.size() > known) {
       return new Letter.Verdict(follower, GAINED_A_LANE, false, endings);
     }
     if (!hasVerdictOn(follower.on().kind())) {

@@ -49,9 +49,9 @@ public final class RecordImport {
     record.size = old.size();
     record.doubtful = old.doubtful();
     record.cancelled = old.cancelled();
-    record.siblings.addAll(old.siblings());
+    record.siblings.all.addAll(old.siblings());
     if (old.lacksLanes()) {
-      record.openPart(OTHER_LANES, 0);
+      record.parts.keepOpen(OTHER_LANES, 0);
     }
     if (!home.registry.list(record, REQUEST, RecordRow.Stage.OVERDUE, old.lacking())) {
       record.unlisted = old.lacking().size();

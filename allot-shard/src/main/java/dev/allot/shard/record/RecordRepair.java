@@ -110,8 +110,8 @@ record RecordRepair(
   }
 
   Stream<JobRef> siblingsToCompare(JobRecord record) {
-    return record.siblings.stream()
-        .filter(job -> job.livesIn(state.lanes) && !record.expiredSiblings.contains(job))
+    return record.siblings.all.stream()
+        .filter(job -> job.livesIn(state.lanes) && !record.siblings.expired.contains(job))
         .filter(job -> !absent.contains(job.homeIn(state.lanes)))
         .map(JobRef::name);
   }
@@ -120,13 +120,13 @@ record RecordRepair(
     boolean anyRestored =
         restored.contains(state.shard) || restored.contains(name.homeIn(state.lanes));
     JobRef own = record.ref.name();
-    if (sibling != null && sibling.siblings.contains(own)) {
-      return sibling.jointSum(own) != record.jointSum(name)
+    if (sibling != null && sibling.siblings.all.contains(own)) {
+      return sibling.siblings.jointSum(own) != record.siblings.jointSum(name)
           && (anyRestored || !(isBeingSent(record) || isBeingSent(sibling)));
     }
     boolean yetToOpen = !anyRestored && isBeingSent(record) && record.newSiblings().contains(name);
     boolean mayHaveExpired = state.ageMs - record.sentAtAgeMs >= retentionMs;
-    return !yetToOpen && !mayHaveExpired && !record.jointRequestsHaveEnded(name);
+    return !yetToOpen && !mayHaveExpired && !record.siblings.jointRequestsHaveEnded(name);
   }
 
   private static boolean isBeingSent(JobRecord record) {

@@ -187,9 +187,9 @@ public final class RecordStore {
   }
 
   boolean hasClosed(JobRecord record, String part) {
-    return record.hasLatelyClosed(part)
-        || (record.mayHaveClosedMore()
-            && batch.get(RowKeys.closedPart(record.ref, JobRecord.hash(part)), ClosedPart.class)
+    return record.parts.hasLatelyClosed(part)
+        || (record.parts.mayHaveClosedMore()
+            && batch.get(RowKeys.closedPart(record.ref, DeclaredParts.hash(part)), ClosedPart.class)
                 != null);
   }
 
@@ -263,7 +263,7 @@ public final class RecordStore {
       record.sentAtAgeMs = state.ageMs;
     }
     if (state.level >= 6) {
-      record.partsToShelve.forEach(
+      record.parts.toShelve.forEach(
           part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
     }
     RecordRow row = record.row();

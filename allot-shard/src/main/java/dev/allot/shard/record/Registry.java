@@ -103,7 +103,7 @@ public final class Registry {
         known != null ? known : records.createWithSpareIds(opening.name(), spareIdsOf(opening));
     boolean older =
         record.total().tasks() > 0
-            || !record.openParts.isEmpty()
+            || !record.parts.open.isEmpty()
             || record.gaps.keySet().stream().anyMatch(gap -> gap != request);
     List<String> partsBefore =
         opening.parts().stream().flatMap(part -> openPartsMeant(request, record, part)).toList();
@@ -123,9 +123,9 @@ public final class Registry {
     if (opening.images() != null) {
       opening.images().forEach(record::noteImage);
     }
-    opening.siblings().forEach(job -> record.addSibling(job, request));
+    opening.siblings().forEach(job -> record.siblings.add(job, request));
     if (!opening.siblings().isEmpty()) {
-      record.openParts.remove(RecordImport.OTHER_LANES);
+      record.parts.open.remove(RecordImport.OTHER_LANES);
     }
     if (!record.gaps.containsKey(request)) {
       records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
@@ -137,8 +137,8 @@ public final class Registry {
         closeOnce(record, part.part());
       } else if (!records.hasClosed(record, part.part())) {
         noteOpener(request, record, part.part());
-        record.openPart(part.part(), requireNonNullElse(part.remaining(), 0L));
-        record.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
+        record.parts.keepOpen(part.part(), requireNonNullElse(part.remaining(), 0L));
+        record.parts.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
       }
     }
     boolean newWaits = waits.add(record, request, opening.awaited());
@@ -162,8 +162,8 @@ public final class Registry {
       return Stream.of(part.part());
     }
     return Boolean.TRUE.equals(part.last()) && !records.hasClosed(record, part.part())
-        ? record.triesAt(part.part()).stream()
-        : Stream.of(part.part()).filter(record.openParts::containsKey);
+        ? record.parts.triesAt(part.part()).stream()
+        : Stream.of(part.part()).filter(record.parts.open::containsKey);
   }
 
   private void noteSealer(Entry entry) {
@@ -175,7 +175,7 @@ public final class Registry {
 
   private void noteOpener(long request, JobRecord record, String part) {
     PartOfJob key = new PartOfJob(record.id, part);
-    if (record.openParts.containsKey(part)) {
+    if (record.parts.open.containsKey(part)) {
       soleOpeners.computeIfPresent(key, (_, opener) -> opener == request ? opener : null);
     } else {
       soleOpeners.put(key, request);
@@ -199,7 +199,7 @@ public final class Registry {
   /** A late copy must not close the tries that have begun since. */
   private void closeOnce(JobRecord record, String part) {
     if (!records.hasClosed(record, part)) {
-      record.closePart(part);
+      record.parts.close(part);
     }
   }
 
@@ -295,8 +295,8 @@ public final class Registry {
             && !outcome.unsure();
     boolean keepsGap = outcome.keepsGap() && !asIfLost;
     if (asIfLost && outcome.part() != null && gap != null) {
-      record.openParts.computeIfPresent(outcome.part(), (_, left) -> left + gap.tasks());
-      record.owedDigests.remove(outcome.part());
+      record.parts.open.computeIfPresent(outcome.part(), (_, left) -> left + gap.tasks());
+      record.parts.owedDigests.remove(outcome.part());
     }
     boolean routine =
         gap != null
@@ -314,8 +314,8 @@ public final class Registry {
     }
     outcome.unusedParts().stream()
         .filter(part -> soleOpeners.remove(new PartOfJob(record.id, part), request))
-        .forEach(record.openParts::remove);
-    record.settleSiblings(request, outcome);
+        .forEach(record.parts.open::remove);
+    record.siblings.settle(request, outcome);
     record.settleHolds(request, outcome);
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
@@ -346,17 +346,17 @@ public final class Registry {
             Sets.union(arrived, keysOf(kept)),
             Iterables.concat(outcome.accepted(), kept),
             earlier);
-    if (!record.owedDigests.isEmpty()) {
-      record.countTowardOtherParts(
+    if (!record.parts.owedDigests.isEmpty()) {
+      record.parts.countTowardOthers(
           Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed),
           outcome.part());
     }
     if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
       // A sender closes its part only once it has sent them, so that can stand for them.
       String part = outcome.part();
-      if (part != null && record.openParts.containsKey(part)) {
-        record.openParts.merge(part, (long) kept.size(), Long::sum);
-        record.owedDigests.remove(part);
+      if (part != null && record.parts.open.containsKey(part)) {
+        record.parts.open.merge(part, (long) kept.size(), Long::sum);
+        record.parts.owedDigests.remove(part);
       } else {
         record.unlisted += kept.size();
       }
@@ -507,7 +507,7 @@ public final class Registry {
     if (part != null) {
       closeOnce(record, part);
     } else if (!abandon) {
-      record.openParts().forEach(record::closePart);
+      record.openParts().forEach(record.parts::close);
       if (record.declaredSize() > 0) {
         closeOnce(record, partOfSize(record.declaredSize()));
       }
