@@ -1,7 +1,5 @@
 package dev.allot.rpc;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Lists;
 import dev.allot.api.AuditAction;
 import dev.allot.api.JobChange;
@@ -33,7 +31,7 @@ final class JobServer {
         switch (call.request()) {
           case Request.OpenJobs open ->
               hasLanesOf(jobs, Lists.transform(open.jobs(), Opening::name));
-          case Request.Submit submit -> jobs.learnIdsOf(submit.tasks());
+
           case Request.CloseJob close -> jobs.hasRecordOf(close.name().lane(), null);
           case Request.CancelJob cancel -> jobs.hasRecordOf(cancel.lane(), cancel.job());
           case Request.FindJobs find ->
@@ -125,7 +123,7 @@ final class JobServer {
     JobRecord record = jobs.home.records.named(close.name());
     JobRevision expected = close.expected();
     if (record != null) {
-      record.readAtAgeMs = requireNonNullElse(jobs.ageToTellMs(), 0L);
+      record.readAtAgeMs = jobs.ageMs();
     }
     if (expected != null
         && !JobRevision.of(record == null ? List.of() : List.of(record))
@@ -223,13 +221,13 @@ final class JobServer {
                 find.ids().stream().map(jobs.home.records::rowWithId))
             .filter(Objects::nonNull)
             .toList(),
-        jobs.ageToTellMs());
+        jobs.ageMs());
   }
 
   static Response seal(ShardJobs jobs, Request.SealJobs seal) {
     return new Response.Records(
         seal.jobs().stream().map(jobs.home.registry::seal).filter(Objects::nonNull).toList(),
-        jobs.ageToTellMs());
+        jobs.ageMs());
   }
 
   static Response readWaits(ShardJobs jobs, Request.ReadWaits read) {

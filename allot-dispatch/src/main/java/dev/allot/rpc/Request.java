@@ -139,7 +139,7 @@ public sealed interface Request {
   /** Gives the counters that cross the shard's border. Answered with {@link Response.Restored}. */
   record SealRestore(long backup, List<Counter> border) implements Request {}
 
-  /** What level 5 has for {@link ReadTraces}. Answered with {@link Response.Tallied}. */
+  /** Only level 5 sent it. Answered with {@link Response.Tallied}. */
   record ReadTallies(List<JobRef> jobs) implements Request {}
 
   /** Answered with {@link Response.Traces}, by an owner that knows this version of the tree. */

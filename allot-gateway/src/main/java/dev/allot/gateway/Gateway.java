@@ -156,7 +156,7 @@ public final class Gateway {
             jobs,
             lister,
             new Rerunner(context, jobs, lister, submitter, conflicts));
-    changer = new JobChanger(context.loop(), router, rpc, jobs);
+    changer = new JobChanger(context.loop(), rpc, jobs);
     auditor = new Auditor(context.loop(), router, rpc, fresh);
     usage = new UsageReader(context.loop(), router, rpc);
     demand = new DemandReader(context.loop(), router, rpc);

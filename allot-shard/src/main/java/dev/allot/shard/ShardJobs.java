@@ -23,7 +23,6 @@ import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.Letter;
-import dev.allot.shard.model.NewTask;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.ChangeScope;
@@ -34,7 +33,6 @@ import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.RecordRow;
 import dev.allot.shard.record.RestoreChecks;
 import dev.allot.shard.result.Results;
-import dev.allot.shard.state.ImportedIds;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
@@ -68,7 +66,7 @@ public final class ShardJobs {
   private record Mark(long era, List<Integer> toImport) {}
 
   public final JobMail mail;
-  public final ImportedIds importedIds;
+
   public final JobHome home;
   public final JobCounts counts;
   public final OldRows oldRows;
@@ -115,7 +113,7 @@ public final class ShardJobs {
     this.batch = batch;
     this.rows = rows;
     this.cancellations = cancellations;
-    importedIds = state.importedIds;
+
     random = context.random();
     loop = context.loop();
     ownStore = context.store();
@@ -254,19 +252,6 @@ public final class ShardJobs {
     return versions;
   }
 
-  /** Whether it knows the ids of these tasks' jobs. It asks for those that it lacks. */
-  public boolean learnIdsOf(List<NewTask> tasks) {
-    boolean known = true;
-    for (NewTask task : tasks) {
-      JobRef job =
-          task.jobId() == JobRef.UNNUMBERED && task.importedJobId() == null
-              ? task.jobIn(state.lanes)
-              : null;
-      known &= job == null || !job.livesIn(state.lanes) || importedIds.learn(job);
-    }
-    return known;
-  }
-
   /** Whether a change has come late, and would touch what was sent since. */
   public boolean hasOutgrown(@Nullable ChangeScope scope) {
     if (scope == null) {
@@ -286,9 +271,8 @@ public final class ShardJobs {
     return record == null || !record.ref().equals(job);
   }
 
-  /** The shard's age, if the level lets an answer carry it. */
-  public @Nullable Long ageToTellMs() {
-    return state.level >= 6 ? Long.valueOf(state.ageMs) : null;
+  public long ageMs() {
+    return state.ageMs;
   }
 
   public List<JobTally> talliesOf(List<JobRef> jobs) {

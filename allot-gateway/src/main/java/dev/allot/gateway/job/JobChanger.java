@@ -12,7 +12,6 @@ import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.call.Gather;
-import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
@@ -51,7 +50,6 @@ public final class JobChanger {
   private static final long LOOK_AGAIN_MS = 20;
 
   private final Loop loop;
-  private final Router router;
   private final RpcClient rpc;
   private final JobCalls jobs;
 
@@ -62,9 +60,8 @@ public final class JobChanger {
    */
   public record Terms(@Nullable String revision, Recheck recheck, AuditStamp stamp) {}
 
-  public JobChanger(Loop loop, Router router, RpcClient rpc, JobCalls jobs) {
+  public JobChanger(Loop loop, RpcClient rpc, JobCalls jobs) {
     this.loop = loop;
-    this.router = router;
     this.rpc = rpc;
     this.jobs = jobs;
   }
@@ -97,10 +94,6 @@ public final class JobChanger {
       // A closed part never opens again, so a late copy is harmless.
       call.send(null, call::answer);
     }
-  }
-
-  private <T> @Nullable T ifShardsCompare(T condition) {
-    return router.view().level() >= 6 ? condition : null;
   }
 
   private abstract class Call {
@@ -195,7 +188,7 @@ public final class JobChanger {
     final @Nullable ChangeScope scopeOn(int shard, JobRecord job) {
       long had = shard == name.homeIn(jobs.lanes()) ? job.contents() : job.tasksOn(shard);
       long untilMs = stale && reachesLaterTasks(job) ? 0 : promptUntilDateMs;
-      return ifShardsCompare(new ChangeScope(job.ref, had, untilMs));
+      return new ChangeScope(job.ref, had, untilMs);
     }
 
     final void noteVersion(long id, long version) {
@@ -362,7 +355,7 @@ public final class JobChanger {
 
     private void cancel(
         JobRef job, IntFunction<@Nullable ChangeScope> scopes, AuditStamp stamp, Runnable done) {
-      Map<Long, Long> allowed = ifShardsCompare(new TreeMap<>(versions));
+      Map<Long, Long> allowed = new TreeMap<>(versions);
       IntFunction<Request> request =
           shard ->
               new Request.CancelJob(job.lane(), job.job(), stamp, allowed, scopes.apply(shard));
@@ -406,7 +399,7 @@ public final class JobChanger {
 
     @Override
     void act(List<JobRecord> line, Runnable then) {
-      send(ifShardsCompare(JobRevision.of(line.stream().limit(1).toList())), then);
+      send(JobRevision.of(line.stream().limit(1).toList()), then);
     }
 
     void send(@Nullable JobRevision expected, Runnable then) {

@@ -12,7 +12,6 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
 import dev.allot.shard.audit.AuditFilter;
-import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobTrace;
 import dev.allot.shard.record.JobTraces;
@@ -75,32 +74,11 @@ public final class JobErrands {
                     Response.Reminded.class,
                     _ -> {},
                     _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
-    shard.jobs().importedIds.askBy((job, onAnswer) -> findId(shard, job, onAnswer));
+
     shard.jobs().restoreChecks.askBy(sourceOfChecks(shard));
     for (int lane : shard.jobs().lanesToImport()) {
       shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
     }
-  }
-
-  private void findId(Shard from, JobRef job, Consumer<@Nullable Long> onAnswer) {
-    if (!job.livesIn(lanes())) {
-      onAnswer.accept(null);
-      return;
-    }
-    call(
-        from,
-        job.homeIn(lanes()),
-        new Request.FindJobs(lanes().version(), List.of(job), List.of()),
-        Response.Records.class,
-        found ->
-            onAnswer.accept(
-                found == null
-                    ? null
-                    : found.rows().stream()
-                        .filter(row -> row.ref().equals(job))
-                        .map(RecordRow::id)
-                        .findFirst()
-                        .orElse(0L)));
   }
 
   private LaneTree lanes() {
@@ -125,7 +103,7 @@ public final class JobErrands {
       @Override
       public void jobs(int shard, int lane, String from, Consumer<JobTraces.Page> then) {
         // A lane's jobs have no records until it is imported.
-        if (router.view().level() < 6 || home.jobs().lanesToImport().contains(lane)) {
+        if (home.jobs().lanesToImport().contains(lane)) {
           then.accept(new JobTraces.Page(List.of(), null));
           return;
         }
@@ -151,25 +129,12 @@ public final class JobErrands {
 
       @Override
       public void traces(int shard, List<JobRef> jobs, Consumer<List<JobTrace>> then) {
-        if (router.view().level() >= 6) {
-          insist(
-              home,
-              shard,
-              new Request.ReadTraces(lanes().version(), jobs),
-              Response.Traces.class,
-              answer -> then.accept(answer.traces()));
-          return;
-        }
         insist(
             home,
             shard,
-            new Request.ReadTallies(jobs),
-            Response.Tallied.class,
-            answer ->
-                then.accept(
-                    answer.tallies().stream()
-                        .map(tally -> new JobTrace(tally, JobControl.NONE, false))
-                        .toList()));
+            new Request.ReadTraces(lanes().version(), jobs),
+            Response.Traces.class,
+            answer -> then.accept(answer.traces()));
       }
 
       @Override

@@ -471,12 +471,10 @@ public final class Rerunner {
       Job job = requireNonNull(counts);
       ToLongFunction<Task.State> taken =
           state -> states.contains(state) ? Math.min(chosen, countOf(state, job)) : 0;
-      return jobs.level() < 6
-          ? null
-          : new Repeats(
-              taken.applyAsLong(Task.State.FAILED),
-              taken.applyAsLong(Task.State.CANCELLED),
-              taken.applyAsLong(Task.State.LOST));
+      return new Repeats(
+          taken.applyAsLong(Task.State.FAILED),
+          taken.applyAsLong(Task.State.CANCELLED),
+          taken.applyAsLong(Task.State.LOST));
     }
 
     private void goOn(Cursor next) {

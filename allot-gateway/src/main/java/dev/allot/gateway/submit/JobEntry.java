@@ -76,7 +76,7 @@ final class JobEntry {
     return opened != null && opened.closed() != null;
   }
 
-  Opening opening(Opening.@Nullable Rerun rerun, int level) {
+  Opening opening(Opening.@Nullable Rerun rerun) {
     return new Opening(
         name,
         declared(),
@@ -85,7 +85,7 @@ final class JobEntry {
         siblings,
         List.copyOf(awaited),
         rerun,
-        level >= 6 ? Boolean.valueOf(anyHeld) : null,
+        anyHeld,
         !images.isEmpty() && (siblings.isEmpty() || hasHadItsTurn) ? new TreeMap<>(images) : null,
         spareIds == 0 ? null : spareIds,
         followed ? true : null);

@@ -160,7 +160,7 @@ public final class RequestJobs {
 
   private int spareIdsOf(TaskRequest task) {
     String tag = task.tags() == null ? null : task.tags().get(TaskRequest.SPARE_IDS_TAG);
-    boolean tagged = level >= 6 && tag != null && tag.matches("\\d{1,6}|1000000");
+    boolean tagged = tag != null && tag.matches("\\d{1,6}|1000000");
     return requireNonNullElse(task.spareIds(), tagged ? Integer.parseInt(requireNonNull(tag)) : 0);
   }
 
@@ -174,7 +174,7 @@ public final class RequestJobs {
       entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
       entry.anyHeld |= task.job().sentHeld();
       ImagePin pin = ImagePin.of(task);
-      if (pin != null && rerun == null && level >= 6) {
+      if (pin != null && rerun == null) {
         entry.images.putIfAbsent(pin.name(), pin.digest());
       }
       member.entry = entry;
@@ -325,12 +325,12 @@ public final class RequestJobs {
                             : resolver.isEmpty(job))
                 .forEach(mayGo::add);
           }
-          if (naming == Naming.BY_NAME && kind != WaitKind.EACH && level >= 6) {
+          if (naming == Naming.BY_NAME && kind != WaitKind.EACH) {
             // So may one that has expired.
             mayGo.addAll(resolver.expiredLanesOf(meaning));
             mayGo.forEach(job -> jobs.putIfAbsent(job, naming));
           }
-        } else if (level >= 6) {
+        } else {
           done.addAll(meaning);
         }
       }
@@ -388,8 +388,7 @@ public final class RequestJobs {
               "input_from: lane %s has no job '%s', and files pass only within a lane"
                   .formatted(member.lane.path(), input.job());
         }
-      } else if (resolver.meansAnId(given) && level < 6) {
-        member.problem = "input_from: give the job's name, as an id needs level 6";
+
       } else if (input.item() == null
           && member.waits.stream()
               .anyMatch(wait -> wait.kind() == WaitKind.EACH && wait.name().equals(source))) {
@@ -475,7 +474,7 @@ public final class RequestJobs {
                 new Request.OpenJobs(
                     lanes.version(),
                     number,
-                    some.stream().map(entry -> entry.opening(rerun, level)).toList(),
+                    some.stream().map(entry -> entry.opening(rerun)).toList(),
                     isLocal()),
             Response.JobsOpened.class,
             (some, answer) ->
@@ -608,9 +607,7 @@ public final class RequestJobs {
               wait.done()));
     }
     TaskSpec spec =
-        level >= 6 && !(member.meanings.isEmpty() && member.sources.isEmpty())
-            ? resolved(member)
-            : member.spec;
+        !(member.meanings.isEmpty() && member.sources.isEmpty()) ? resolved(member) : member.spec;
     return new NewTask(
         member.lane.id(),
         origin,
@@ -621,12 +618,10 @@ public final class RequestJobs {
         member.waitsAreOver,
         invalid != null || opened == null ? invalid : opened.refusal(),
         member.entry == null ? null : member.entry.control.orNull(),
-        level >= 6 && !member.sources.isEmpty()
+        !member.sources.isEmpty()
             ? member.sources.values().stream().distinct().map(this::refOf).toList()
             : null,
-        level >= 6 && opened != null && opened.job().id() == JobRef.UNNUMBERED
-            ? Long.valueOf(opened.id())
-            : null,
+        opened != null && opened.job().id() == JobRef.UNNUMBERED ? Long.valueOf(opened.id()) : null,
         member.met.isEmpty() ? null : List.copyOf(member.met),
         null,
         null);

@@ -344,7 +344,7 @@ public final class Submitter {
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
       task = router.view().level() >= 7 ? inOrder.mark(task) : task;
-      return router.view().level() >= 6 ? task.sealedBy(context.sealer()) : task;
+      return task.sealedBy(context.sealer());
     }
 
     private void add(Map<Integer, Piece> unsent, int shard, Item item) {

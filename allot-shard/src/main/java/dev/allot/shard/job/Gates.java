@@ -140,8 +140,7 @@ public final class Gates {
 
   /** A shard that went back in time may have forgotten results on which its verdicts rested. */
   private boolean mustCheckAgain(TaskQueue queue) {
-    return state.level >= 6
-        && Math.max(queue.id, requireNonNullElse(queue.gate.metBeforeEra(), 0L)) < state.era();
+    return Math.max(queue.id, requireNonNullElse(queue.gate.metBeforeEra(), 0L)) < state.era();
   }
 
   private void checkAgain(TaskQueue queue) {

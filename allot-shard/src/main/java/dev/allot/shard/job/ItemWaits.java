@@ -76,10 +76,8 @@ public final class ItemWaits {
 
   /** Call it when only other jobs hold the queue back, as its items may expire meanwhile. */
   void askEarly(TaskQueue queue) {
-    if (state.level >= 6) {
-      requireNonNull(queue.items).early = true;
-      opened(queue);
-    }
+    requireNonNull(queue.items).early = true;
+    opened(queue);
   }
 
   /** A forced recovery may have lost the question, its answer or the item. */

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
  * @param contents a digest of what was sent of the job itself
  * @param rerunContents the same of its reruns
  * @param lastId that of the last of them, or 0 if there is no such job
- * @param ageMs their home's age when they were read, or at level 5 when any was last sent anything
+ * @param ageMs their home's age when they were read
  * @param dateMs the pool's date then, as a shard does not age in an outage
  */
 @Since(6)

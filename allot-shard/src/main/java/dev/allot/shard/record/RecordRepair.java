@@ -84,7 +84,7 @@ record RecordRepair(
       }
       record.mend = null;
     }
-    record.successUndone |= state.level >= 6 && hadSucceeded && !record.state().ended();
+    record.successUndone |= hadSucceeded && !record.state().ended();
     // Letters may be lost too.
     record.census = null;
     if (record.recounting()) {

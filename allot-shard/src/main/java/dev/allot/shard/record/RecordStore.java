@@ -262,10 +262,8 @@ public final class RecordStore {
       // Its tallies cannot say when its results expire, so it rests from its end.
       record.sentAtAgeMs = state.ageMs;
     }
-    if (state.level >= 6) {
-      record.parts.toShelve.forEach(
-          part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
-    }
+    record.parts.toShelve.forEach(
+        part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
     RecordRow row = record.row();
     if (!row.equals(record.stored)) {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);

@@ -175,11 +175,7 @@ public final class RestoreChecks {
             lane -> (mayLackControls() ? lane.shards() : lane.firstShards()).contains(state.shard))
         .map(Lane::id)
         .forEach(unchecked::add);
-    if (view.level() >= 6) {
-      save(state.era(), List.copyOf(restored), firstBlock, checkedEra);
-    } else {
-      save(state.era(), List.copyOf(restored), null, null);
-    }
+    save(state.era(), List.copyOf(restored), firstBlock, checkedEra);
   }
 
   /** Call it before each batch is appended. */
@@ -196,7 +192,7 @@ public final class RestoreChecks {
   }
 
   private boolean mayLackControls() {
-    return state.level >= 6 && state.hasGoneBackAfter(0);
+    return state.hasGoneBackAfter(0);
   }
 
   private void start() {

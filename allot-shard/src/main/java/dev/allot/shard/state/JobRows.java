@@ -107,8 +107,7 @@ public final class JobRows {
             .map(counts -> JobTally.of(counts, state.firstBlock))
             .reduce(JobTally.NONE, JobTally::plus);
     boolean stopping =
-        state.level >= 6
-            && tally.unsuccessful() > 0
+        tally.unsuccessful() > 0
             && openQueuesOf(job).stream().anyMatch(queue -> queue.stopping > 0);
     return stopping ? tally.asStopping() : tally;
   }

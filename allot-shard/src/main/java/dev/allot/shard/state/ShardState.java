@@ -13,7 +13,6 @@ import dev.allot.meter.Meter;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.Gate;
 import dev.allot.shard.model.JobControl;
-import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.ResultBlock;
@@ -53,7 +52,6 @@ public final class ShardState {
   private static final long FORMAT_1_DEPOSIT_MS = 5_000;
 
   public final int shard;
-  public final ImportedIds importedIds = new ImportedIds();
 
   /** The wall times at which the silent workers of its claims became suspects. */
   public final Map<PeerId, Long> suspectedAtMs = new HashMap<>();
@@ -545,9 +543,6 @@ public final class ShardState {
 
   /** Not positive if its tasks are shown with none. */
   public long shownJobIdOf(TaskQueue queue) {
-    long stored = requireNonNullElse(queue.key().importedJobId(), queue.key().jobId());
-    return stored != JobRef.UNNUMBERED || queue.key().job().isEmpty()
-        ? stored
-        : importedIds.of(queue.job());
+    return requireNonNullElse(queue.key().importedJobId(), queue.key().jobId());
   }
 }
