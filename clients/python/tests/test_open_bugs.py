@@ -43,6 +43,16 @@ class OpenBugs(PoolTestCase):
         printed = self.printed_by_array("08-09", "--", "sh", "-c", 'echo "$SLURM_ARRAY_TASK_ID"')
         self.assertEqual(printed, ["8\n", "9\n"])
 
+    def test_an_array_that_was_begun_without_slurms_index_is_resumed(self) -> None:
+        """Release 0.8.0 sent such tasks."""
+        for job, last in ("half", 4), ("one", 2):
+            env = {"ALLOT_ITEM": "2"}
+            self.client.submit([TaskRequest("a", ["echo", "2"], env=env, job=job, key=f"{job}:2")])
+            submit = "submit", "--lane=a", f"--job={job}", f"--array=2-{last}", "--"
+            self.allot(*submit, "echo", "{}")
+            self.assert_no_success(*submit, "echo", "other{}")
+            self.assertEqual(self.client.wait_for_job("a", job)[0].total, last - 1)
+
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
         self.assert_no_success_of_stored('echo "part-$PBS_ARRAYID"')
 

@@ -1,8 +1,13 @@
 package dev.allot.cli.job;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.output.Text;
+import dev.allot.client.AllotClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -40,11 +45,46 @@ public final class ArraySource implements JobSource {
 
   @Override
   public void forEach(Consumer<Item> action) {
+    items(MAX_TASKS, true, action);
+  }
+
+  /** Adds to tasks what they still lack, such as the digests of their files. */
+  public interface Completion {
+    JobSource of(JobSource source) throws IOException;
+  }
+
+  /** Release 0.8.0 did not set Slurm's index, so an array that it began is resumed without it. */
+  public SentJob send(AllotClient client, Completion completion, PrintWriter err) throws IOException {
+    String job = template.job();
+    try {
+      return JobSender.send(client, completion.of(this), job, err);
+    } catch (ApiException e) {
+      if (job == null
+          || e.error().code() != ApiError.Code.CONFLICT
+          || !firstBatchConflicts(client, job, completion, true)
+          || firstBatchConflicts(client, job, completion, false)) {
+        throw e;
+      }
+      return JobSender.send(client, completion.of(action -> items(MAX_TASKS, false, action)), job, err);
+    }
+  }
+
+  private boolean firstBatchConflicts(
+      AllotClient client, String job, Completion completion, boolean setsIndex) throws IOException {
+    List<TaskRequest> first = new ArrayList<>();
+    completion
+        .of(action -> items(JobSender.BATCH_TASKS, setsIndex, action))
+        .forEach(item -> first.add(Templates.inJob(item.task(), job, item.number())));
+    return !client.conflicts(first).isEmpty();
+  }
+
+  private void items(long most, boolean setsIndex, Consumer<Item> action) {
+    long left = most;
     for (IndexRange range : ranges) {
-      for (long index = range.first(); index <= range.last(); index += range.step()) {
+      for (long index = range.first(); index <= range.last() && left-- > 0; index += range.step()) {
         String item = range.item(index);
         TaskRequest task = Templates.withItem(Templates.filled(template, placeholder, item), item);
-        action.accept(new Item(index, () -> "index " + item, withSlurmIndex(task, index)));
+        action.accept(new Item(index, () -> "index " + item, setsIndex ? withSlurmIndex(task, index) : task));
       }
     }
   }

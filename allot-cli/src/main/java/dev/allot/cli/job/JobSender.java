@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a whole job first, and then sends it in batches. */
 public final class JobSender {
-  private static final int BATCH_TASKS = 5_000;
+  static final int BATCH_TASKS = 5_000;
   private static final long BATCH_BYTES = 1 << 20;
   private static final int NAME_DIGITS = 12;
   private static final String UNNAMED = "(this job)";

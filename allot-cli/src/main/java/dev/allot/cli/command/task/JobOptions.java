@@ -79,8 +79,8 @@ final class JobOptions {
       SharedFiles.check(template, mark);
     }
     if (array != null) {
-      JobSource source = new ArraySource(array, template, mark);
-      return JobSender.send(client, withFiles(source, template, client, err), template.job(), err);
+      return new ArraySource(array, template, mark)
+          .send(client, source -> withFiles(source, template, client, err), err);
     }
     Path path = requireNonNull(eachLine != null ? eachLine : jsonLines);
     try (InputStream in = host.open(path);
