@@ -1686,6 +1686,17 @@ components:
           type: array
           items: {$ref: "#/components/schemas/Peers.Peer"}
           description: The members that take no new tasks, and the peers that died in the last day.
+        returned:
+          type: array
+          items: {$ref: "#/components/schemas/PoolStatus.Returned"}
+          description: The stable members that died in the last day and are back, the latest first.
+    PoolStatus.Returned:
+      type: object
+      required: [host, address, died_at_ms]
+      properties:
+        host: {type: string}
+        address: {type: string}
+        died_at_ms: {type: integer, format: int64, description: "When the pool lost its earlier process, which may only have been cut off."}
     Pause:
       type: object
       required: [id, setbacks, tokens]

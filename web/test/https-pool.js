@@ -35,13 +35,15 @@ export async function startHttpsPool(test) {
   const peers = addresses.map((address, index) => {
     const http = [`--http=0.0.0.0:${ports[index]}`, "--http-name=localhost"];
     const words = [key, `--data=peer-${index}`, `--listen=${address}`, `--join=${addresses}`];
-    const child = spawn(ALLOT, ["peer", ...words, ...http, "--slots=1", `--label=peer-${index}`], {
-      cwd: folder,
-      stdio: "ignore",
-    });
-    const exit = once(child, "exit");
-    const kill = () => (child.kill("SIGKILL"), exit);
-    return { address, url: `https://localhost:${ports[index]}`, kill };
+    const all = ["peer", ...words, ...http, "--slots=1", `--label=peer-${index}`];
+    const launchPeer = () => {
+      const child = spawn(ALLOT, all, { cwd: folder, stdio: "ignore" });
+      const exit = once(child, "exit");
+      return () => (child.kill("SIGKILL"), exit);
+    };
+    let kill = launchPeer();
+    const start = () => void (kill = launchPeer());
+    return { address, url: `https://localhost:${ports[index]}`, kill: () => kill(), start };
   });
   test.after(async () => {
     await Promise.all(peers.map((peer) => peer.kill()));

@@ -68,6 +68,14 @@ test("the page tells the truth as first one peer dies, and then most", async (t)
     await follow(page, "Peers");
   });
 
+  await t.test("its death is still named once it is back", async () => {
+    first.start();
+    await see(page, new RegExp(`Died, and came back: \\S+ \\(${first.address}\\) at \\d\\d:`));
+    assert.match(await allot("status"), new RegExp(`back .*\\(${first.address}\\) died at `));
+    await first.kill();
+    await see(row(page, first.address), "dead");
+  });
+
   await t.test("in an outage no dead peer is up, and the ledger is unknown", async () => {
     await Promise.all(others.map((peer) => peer.kill()));
     for (const { address } of others) {

@@ -1,5 +1,7 @@
 package dev.allot.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param unavailable the members that take no new tasks, and the peers that died in the last day
  * @param risks the losses that would stop the pool, and what to do about them, in sentences
  * @param upgrade what is left to do of an unfinished upgrade, in sentences
+ * @param returned the stable members that died in the last day, and are back
  */
 public record PoolStatus(
     String peer,
@@ -35,7 +38,13 @@ public record PoolStatus(
     @Nullable Integer slotsOpen,
     List<Peers.Peer> unavailable,
     List<String> risks,
-    @Nullable String upgrade) {
+    @Nullable String upgrade,
+    List<Returned> returned) {
+
+  /** A peer of 0.8.0 names none. */
+  public PoolStatus {
+    returned = requireNonNullElse(returned, List.of());
+  }
 
   /** With no counts for the whole pool, no borrowers and no troubles. */
   public PoolStatus(
@@ -63,7 +72,8 @@ public record PoolStatus(
         null,
         List.of(),
         List.of(),
-        null);
+        null,
+        List.of());
   }
 
   /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
@@ -85,7 +95,8 @@ public record PoolStatus(
         slotsOpen,
         unavailable,
         risks,
-        upgrade);
+        upgrade,
+        returned);
   }
 
   public List<Integer> unreachableShards() {
@@ -207,6 +218,9 @@ public record PoolStatus(
    * @param what words to follow that name
    */
   public record Trouble(String peer, String host, String what) {}
+
+  /** A member whose earlier process ended unasked, or was removed for its silence. */
+  public record Returned(String host, String address, long diedAtMs) {}
 
   /** A shard's replicas, owner first, and whether its owner is heard to serve it. */
   public record Shard(int shard, List<String> replicas, boolean serving) {}

@@ -245,7 +245,8 @@ public final class AgreedView implements View {
                 .anyMatch(member -> member.plannedStop().is(PlannedStop.Kind.POOL)));
   }
 
-  private static Member asGone(Member member, long wallMs) {
+  /** As the list of the gone has one that was removed at that time. */
+  public static Member asGone(Member member, long wallMs) {
     boolean suspect = member.state() == Member.State.SUSPECT;
     return member.state() != Member.State.DRAINING && !member.stopping()
         ? member.in(

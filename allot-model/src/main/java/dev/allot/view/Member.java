@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param node null if data formats before 5 stored the member
  * @param workerOnly whether it holds no shard, no vote and no duty. Any other peer is stable.
  * @param ownUrl where it serves clients under no shared name, if its address does not tell that
+ * @param diedAtMs when the pool last lost an earlier life of this peer, only for people to read
  */
 public record Member(
     PeerId id,
@@ -56,7 +57,8 @@ public record Member(
     Probation probation,
     Release release,
     PlannedStop plannedStop,
-    @Since(6) @Nullable String ownUrl) {
+    @Since(6) @Nullable String ownUrl,
+    @Since(7) @Nullable Long diedAtMs) {
 
   /**
    * Stands among the refused accounts of a peer that cannot reach the file store. No account has
@@ -122,6 +124,7 @@ public record Member(
         Probation.NONE,
         Release.OWN,
         PlannedStop.none(0),
+        null,
         null);
   }
 
@@ -223,6 +226,14 @@ public record Member(
   }
 
   public Member asNewDisk() {
+    return admitted(true, diedAtMs);
+  }
+
+  public Member afterDeathAt(@Nullable Long wallMs) {
+    return admitted(newDisk, wallMs);
+  }
+
+  private Member admitted(boolean onNewDisk, @Nullable Long deathMs) {
     return new Member(
         id,
         address,
@@ -239,14 +250,15 @@ public record Member(
         devices,
         refusedAccounts,
         stopping,
-        true,
+        onNewDisk,
         location,
         node,
         workerOnly,
         probation,
         release,
         plannedStop,
-        ownUrl);
+        ownUrl,
+        deathMs);
   }
 
   public Member asStopping() {
@@ -323,7 +335,8 @@ public record Member(
         stage,
         release,
         stop,
-        own);
+        own,
+        diedAtMs);
   }
 
   /**

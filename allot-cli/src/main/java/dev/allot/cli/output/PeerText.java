@@ -1,6 +1,7 @@
 package dev.allot.cli.output;
 
 import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -45,6 +46,16 @@ public final class PeerText {
         + (unnamed > 0 ? ", and " + Text.count(unnamed) + " more in `allot peers`" : "")
         + ". "
         + advice(alike.getFirst());
+  }
+
+  public static String returned(List<PoolStatus.Returned> peers) {
+    int unnamed = peers.size() - MOST_NAMED;
+    return peers.stream()
+            .limit(MOST_NAMED)
+            .map(peer -> "%s (%s) died at %s".formatted(peer.host(), peer.address(), moment(peer.diedAtMs())))
+            .map(Text::printable)
+            .collect(Collectors.joining(", "))
+        + (unnamed > 0 ? ", and " + Text.count(unnamed) + " more" : "");
   }
 
   private static String advice(Peers.Peer peer) {

@@ -5,11 +5,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
 import dev.allot.api.Peers;
+import dev.allot.api.PoolStatus;
 import dev.allot.membership.Membership;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -102,6 +104,18 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
                 .filter(peer -> died(peer) && wallMs - peer.sinceMs() < DEATH_IS_NEWS_MS)
                 .map(this::gone))
         .toList();
+  }
+
+  List<PoolStatus.Returned> returned() {
+    List<PoolStatus.Returned> returned = new ArrayList<>();
+    for (Member peer : view.roster().stable()) {
+      Long diedAtMs = peer.diedAtMs();
+      if (diedAtMs != null && wallMs - diedAtMs < DEATH_IS_NEWS_MS) {
+        returned.add(new PoolStatus.Returned(peer.host(), peer.address().toString(), diedAtMs));
+      }
+    }
+    returned.sort(Comparator.comparingLong(PoolStatus.Returned::diedAtMs).reversed());
+    return returned;
   }
 
   /** Workers vanish all the time, and a request to stop does not make that news. */

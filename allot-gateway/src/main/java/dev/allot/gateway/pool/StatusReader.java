@@ -87,7 +87,8 @@ public final class StatusReader {
                                 list.slotsOpen(),
                                 list.unavailable(),
                                 risksOf(view),
-                                new UpgradeProgress(view).unfinished()));
+                                new UpgradeProgress(view).unfinished(),
+ list.returned()));
                       }));
         });
   }

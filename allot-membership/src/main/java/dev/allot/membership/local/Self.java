@@ -103,6 +103,7 @@ public final class Self {
         Member.Probation.NONE,
         release(),
         PlannedStop.none(0),
+        null,
         null);
   }
 

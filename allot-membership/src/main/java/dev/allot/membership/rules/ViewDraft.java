@@ -241,8 +241,29 @@ public final class ViewDraft {
         && size - replaced.stream().mapToInt(ViewDraft::count).sum() + count(newcomer)
             >= MIN_TRUSTED) {
       replaced.forEach(this::drop);
-      add(warmingUp(newcomer).planning(stopOf(application, replaced)));
+      add(
+          warmingUp(newcomer)
+              .planning(stopOf(application, replaced))
+              .afterDeathAt(lastDeathOf(newcomer, replaced)));
     }
+  }
+
+  /** Workers vanish all the time, and a pool that stops as a whole cannot note why each peer did. */
+  private @Nullable Long lastDeathOf(Member newcomer, List<Member> replaced) {
+    if (base.level() < 7 || newcomer.workerOnly()) {
+      return null;
+    }
+    Member last =
+        Stream.concat(
+                replaced.stream().map(life -> afterRestart ? life : AgreedView.asGone(life, wallMs)),
+                base.gone().stream().filter(newcomer::succeeds))
+            .findFirst()
+            .orElse(null);
+    if (last == null) {
+      return null;
+    }
+    boolean died = last.state() == State.SUSPECT && !last.stopping();
+    return died ? Long.valueOf(last.sinceMs()) : last.diedAtMs();
   }
 
   /**

@@ -66,10 +66,11 @@ class ViewDraftTest {
     change(draft -> draft.mark(THIRD, Member.State.SUSPECT));
     change(draft -> draft.admit(afterSilent(member(5, 5, 3, 3))));
     assertThat(view.member(THIRD)).isNotNull();
+    long suspectedAtMs = view.members().stream().mapToLong(Member::sinceMs).max().orElseThrow();
 
     change(draft -> draft.admit(afterSilent(moved)));
 
-    assertThat(view.roster().onDisk(3)).isEqualTo(moved.planning(PlannedStop.none(view.epoch())));
+    assertThat(view.roster().onDisk(3)).isEqualTo(moved.planning(PlannedStop.none(view.epoch())).afterDeathAt(suspectedAtMs));
   }
 
   @Test

@@ -40,6 +40,12 @@ function absentPeers({ unavailable = [], shards }) {
   });
 }
 
+/** @param {Status} status */
+function returnedPeers({ returned = [] }) {
+  const names = returned.map((peer) => `${peerName(peer)} at ${moment(peer.died_at_ms)}`);
+  return names.length > 0 ? [`Died, and came back: ${few(names)}.`] : [];
+}
+
 /**
  * @param {Sources} sources
  * @param {Status} [status]
@@ -69,7 +75,7 @@ export function problems(sources, status) {
   ];
   const lines = [
     ...(status?.ready === false && !explained ? ["This peer is not in touch with the pool."] : []),
-    ...(status ? absentPeers(status) : []),
+    ...(status ? [...absentPeers(status), ...returnedPeers(status)] : []),
     ...stuck.slice(0, MAX_PROBLEMS),
     ...(stuck.length > MAX_PROBLEMS
       ? [`\`allot status\` lists ${stuck.length - MAX_PROBLEMS} more.`]

@@ -63,6 +63,7 @@ export interface Status {
   shards: Shard[];
   waiting_for: string[];
   unavailable?: Peer[];
+  returned?: { host: string; address: string; died_at_ms: number }[];
   upgrade?: string;
   risks?: string[];
 }

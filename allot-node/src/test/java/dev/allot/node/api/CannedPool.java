@@ -271,7 +271,8 @@ final class CannedPool implements PoolApi {
             0,
             PEERS.peers(),
             List.of(),
-            "Finish it."));
+            "Finish it.",
+            List.of(new PoolStatus.Returned("h", "h:1", 1))));
   }
 
   @Override

@@ -134,6 +134,34 @@ class PeerStoriesTest {
         .matches(peer -> peer.cordoned() && peer.state().equals("up"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void aDeathIsStillNamedOnceThatPeerIsBack(int awayMs) {
+    long diedAtMs = wallMs();
+    restartAfterMs(List.of(last), awayMs);
+
+    List<PoolStatus.Returned> named = stage.call(PoolApi::status).returned();
+    assertThat(named).map(PoolStatus.Returned::address).containsExactly(addressOf(last));
+    assertThat(named.getFirst().diedAtMs()).isCloseTo(diedAtMs, within(5_000L));
+
+    stopAndStart(last);
+    assertThat(stage.call(PoolApi::status).returned()).isEqualTo(named);
+  }
+
+  @Test
+  void aPeerThatWasStoppedAndIsBackHasNotDied() {
+    stopAndStart(last);
+
+    assertThat(stage.call(PoolApi::status).returned()).isEmpty();
+  }
+
+  private void stopAndStart(SimulatedHost host) {
+    host.shutDown(20_000);
+    assertThat(stage.pool.await(() -> !host.machine().running(), 30_000)).isTrue();
+    restartAfterMs(List.of(host), 0);
+    assertThat(host.ready()).isTrue();
+  }
+
   @Test
   @Tag("sweep")
   void aDeadPeerStaysListedHoweverManyLeaveAfterIt() {

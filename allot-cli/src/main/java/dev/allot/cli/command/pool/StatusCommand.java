@@ -48,6 +48,9 @@ public final class StatusCommand extends ReportCommand<PoolStatus> {
     Multimaps.index(status.unavailable(), PeerText::state)
         .asMap()
         .forEach((state, alike) -> summary.add(state, PeerText.explain(List.copyOf(alike))));
+    if (!status.returned().isEmpty()) {
+      summary.add("back", PeerText.returned(status.returned()));
+    }
     status.waitingFor().forEach(sentence -> summary.add("stuck", sentence));
     status.troubles().forEach(each -> summary.add("trouble", Text.trouble(each)));
     status.risks().forEach(sentence -> summary.add("risk", sentence));
