@@ -2,7 +2,7 @@
 
 **The problem.** A peer imports a program's modules anew. After `config.RATE = 5`, a call computed with 1, and succeeded. [Four mends](bugs/calls-parted-from-their-imports.md) sent the changes, and each gave wrong values to sound programs. Thirteen tests stood as expected failures.
 
-**Chosen: detect, and never repair.** The client takes a digest of each global when its module's import ends, and compares those that a call reaches. A wrong guess about a change now costs an error, where it cost a wrong value. `initializer` is the way out, and turns the check off, as nothing can tell here what it will do there.
+**Chosen: detect, and never repair.** The client takes a digest of each global when its module's import ends, and compares those that a call reaches. A wrong guess about a change now costs an error, where it cost a wrong value. `initializer` is the way out. At first it turned the whole check off; [a tester](trying-changed-modules.md) narrowed that, and the rule for caches.
 
 ## Keeping refusals few
 

@@ -34,4 +34,4 @@ The list of owners is a guess from text, as no fact could be recorded here. But 
 
 A review proposed `{item}`, with a refusal of every bare `{}`. That would have ended the guessing, and broken every command that follows the manual, where `xargs` and GNU parallel have the same rule as we do. So the rule stands, and the list of guards is closed. The expected failure for `jq --indent 2` became a test of the rule.
 
-No search of a script's text can tell whether it needs `SLURM_ARRAY_TASK_ID`, so `--array` now sets it. The fear was that tools would take the variable for a sign that they run under Slurm. We ran the success trials of submitit 1.5.4, dask-jobqueue 0.9.0, Parsl and Snakemake with `SLURM_ARRAY_TASK_ID=7` and no other variable of Slurm's, and all passed. batchtools was not tried. The value has no leading zeros, as a shell would read `08` as bad octal. The price is that an array which 0.8.0 sent in part cannot be resumed by the new command, as its tasks differ.
+No search of a script's text can tell whether it needs `SLURM_ARRAY_TASK_ID`, so `--array` now sets it. The fear was that tools would take the variable for a sign that they run under Slurm. We ran the success trials of submitit 1.5.4, dask-jobqueue 0.9.0, Parsl and Snakemake with `SLURM_ARRAY_TASK_ID=7` and no other variable of Slurm's, and all passed. batchtools was not tried. The value has no leading zeros, as a shell would read `08` as bad octal. That made an array which 0.8.0 had sent conflict with the same command. To leave the variable out of the digest would have broken the arrays that set it by `--env`, as 0.8.0 advised. To set it on the peer would have left it empty on old peers. So after a conflict the command asks whether the stored tasks are its own without the variable, and then sends the rest so.

@@ -11,8 +11,8 @@
 | "Furthest behind" put well-served lanes first. | It took the worse of the period and the instant. | It ranks by the column "Of due". |
 | The last of five tasks was behind eight. | One shard's count was multiplied by the number of shards. | The lane's backlog bounds it. It is still an estimate. |
 | The search denied a job. | It showed the task's 404 before the jobs had answered. | It waits for them. |
-| A death vanished once the peer was back. | The view forgets a peer's earlier life when it joins. | Not mended. The manual now says what happens. |
+| A death vanished once the peer was back. | The view forgot a peer's earlier life when it joined. | From level 7, a member's entry keeps the time of its last death, also if it was restarted before anybody suspected it. The status lists it under `returned`. |
 
 **Reproducing the lost work was the hard part.** Fourteen simulated pools with pauses and up to 60 lanes showed none, nor did a real pool with two lanes. Three real peers of 0.8.0 with 300 lanes on crowded cores showed 9.9 slot-seconds in 50 s, in lanes with no second attempt. Our first mend noted the give-back in `Meter.ended`, which a give-back never reaches, and a real run still showed 136 ms. The simulator shows the bug once tasks arrive for a worker that is paused for 2 s: 299 to 868 ms before, and none now.
 
-**Tests.** `LostWorkStoriesTest`, `TrueCauseStoriesTest`, and `lanes.test.js` and `jobs.test.js` in Chromium.
+**Tests.** `LostWorkStoriesTest`, `TrueCauseStoriesTest`, `PeerStoriesTest`, and `outage.test.js`, `lanes.test.js` and `jobs.test.js` in Chromium.

@@ -5,46 +5,46 @@ import functools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from allot._imported import nodes_of
-
-_ADDERS = frozenset(
+ADDERS = frozenset(
     ("add", "append", "appendleft", "extend", "insert", "setdefault", "subtract", "update", "fill")
 )
 # It runs again on the peer for each class that travels.
 HOOK = "__init_subclass__"
-_Function = ast.FunctionDef | ast.AsyncFunctionDef
+Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
 @dataclass
 class Writes:
-    """Those of one file, by the name of the global or field that they write."""
+    """Those of a program, by the name of the global or field that they write."""
 
     # The functions that fill it on demand, whoever calls them and in whatever order.
     fillers: dict[str, set[str]] = field(default_factory=dict)
     others: set[str] = field(default_factory=set)
+    # Those whose keys come from a filler's parameters.
+    memos: set[str] = field(default_factory=set)
 
 
-@functools.cache
-def writes_in(file: str, *, is_script: bool = False) -> Writes | None:
-    """None if there is no text to read. A module's top level runs on the peer too."""
-    if not (nodes := nodes_of(file)):
-        return None
+@functools.lru_cache(maxsize=64)
+def writes_in(script: ast.Module, modules: tuple[ast.Module, ...]) -> Writes:
+    """A module's top level runs on the peer too."""
     found = Writes()
-    functions = [node for node in nodes if isinstance(node, _Function)]
+    nodes = (node for tree in (script, *modules) for node in ast.walk(tree))
+    functions = [node for node in nodes if isinstance(node, Function)]
     for function in functions:
-        for name, is_fill in _judge(function):
+        for name, is_fill, is_memo in _judge(function):
             if is_fill or function.name == HOOK:
                 found.fillers.setdefault(name, set()).add(function.name)
+                if is_memo and function.name != HOOK:
+                    found.memos.add(name)
             elif function.name != "__init__":
                 found.others.add(name)
-    if is_script:
-        inner = {id(node) for function in functions for node in ast.walk(function)}
-        outer = (node for node in nodes if id(node) not in inner)
-        found.others |= {name for node in outer for name, _, _ in _writes(node, set())}
+    inner = {id(node) for function in functions for node in ast.walk(function)}
+    outer = (node for node in ast.walk(script) if id(node) not in inner)
+    found.others |= {name for node in outer for name, _, _ in _writes(node, set())}
     return found
 
 
-def _judge(function: _Function) -> Iterator[tuple[str, bool]]:
+def _judge(function: Function) -> Iterator[tuple[str, bool, bool]]:
     """A fill asks first whether it is needed, and stores nothing that its key does not decide."""
     nodes = list(ast.walk(function))
     declared = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
@@ -55,16 +55,16 @@ def _judge(function: _Function) -> Iterator[tuple[str, bool]]:
     # What it looked up into a local variable counts as asked for too.
     tests += (node.value for node in nodes if tests and isinstance(node, ast.Assign))
     is_once = any("cache" in ast.unparse(each) for each in function.decorator_list)
-    asks = is_once or not _names(*tests).isdisjoint(name for name, _, _ in writes)
+    asks = is_once or not names_in(*tests).isdisjoint(name for name, _, _ in writes)
     sources = {arg.arg: {arg.arg} for arg in ast.walk(function.args) if isinstance(arg, ast.arg)}
     if is_once and not sources:
         calls = (node for node in nodes if isinstance(node, ast.Call))
-        writes += ((name, [], []) for call in calls for name in _names(*call.args))
+        writes += ((name, [], []) for call in calls for name in names_in(*call.args))
     sources.pop("self", None)
     sources.pop("cls", None)
 
     def inputs(parts: list[ast.AST]) -> set[str]:
-        return {each for name in _names(*parts) for each in sources.get(name, ())}
+        return {each for name in names_in(*parts) for each in sources.get(name, ())}
 
     for node in nodes * 2:
         if isinstance(node, (ast.Assign, ast.For, ast.withitem, ast.NamedExpr, ast.AnnAssign)):
@@ -74,8 +74,20 @@ def _judge(function: _Function) -> Iterator[tuple[str, bool]]:
                 if isinstance(each.ctx, ast.Store) and each.id not in declared:
                     sources.setdefault(each.id, set()).update(given)
     for name, keys, values in writes:
-        goes_on = not keys and name in _names(*values)
-        yield name, asks and not goes_on and inputs(values) <= inputs(keys)
+        # A count goes on from what it holds, and a constant only marks its key as seen.
+        goes_on = name in names_in(*values, *_last_assigned(values, nodes))
+        is_memo = bool(inputs(keys))
+        marks = is_memo and all(isinstance(each, ast.Constant) for each in values)
+        yield name, asks and not (goes_on or marks) and inputs(values) <= inputs(keys), is_memo
+
+
+def _last_assigned(values: list[ast.AST], nodes: list[ast.AST]) -> Iterator[ast.AST]:
+    """What the variables in these values were given on an earlier line."""
+    line = min((getattr(each, "lineno", 0) for each in values), default=0)
+    earlier = [each for each in nodes if isinstance(each, ast.Assign) and each.lineno < line]
+    for name in names_in(*values):
+        if given := [each for each in earlier if name in map(ast.unparse, each.targets)]:
+            yield max(given, key=lambda each: each.lineno).value
 
 
 def _writes(
@@ -85,7 +97,7 @@ def _writes(
     targets: list[ast.expr] = []
     values: list[ast.AST] = []
     if isinstance(node, ast.Call) and isinstance(node.func, ast.Attribute):
-        if node.func.attr in _ADDERS:
+        if node.func.attr in ADDERS:
             name, keys = _place(node.func.value)
             yield (
                 name,
@@ -112,6 +124,6 @@ def _place(node: ast.expr) -> tuple[str, list[ast.AST]]:
     return getattr(node, "attr", getattr(node, "id", "")), []
 
 
-def _names(*roots: ast.AST) -> set[str]:
+def names_in(*roots: ast.AST) -> set[str]:
     nodes = (node for root in roots for node in ast.walk(root))
     return {_place(node)[0] for node in nodes if isinstance(node, (ast.Name, ast.Attribute))}

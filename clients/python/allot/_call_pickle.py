@@ -17,8 +17,9 @@ import cloudpickle
 
 from allot import _environment, _globals, _pickler
 from allot._changed_modules import refuse_changes
-from allot._generators import Generators, leads_to_generator
+from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
+from allot._initializer import SetUp
 from allot._own_code import is_own_module
 from allot._parcel import Pieces, TooLargeError
 from allot._preload import module_of
@@ -31,9 +32,6 @@ cloudpickle.register_pickle_by_value(_globals)
 _UNNAMED_GLOBALS_BYTES = 150_000
 _MOST_SHARED_CLASSES = 16
 _CODE = type, FunctionType, _pickler.CACHED
-
-# An executor's initializer, and its arguments.
-SetUp = tuple[Callable[..., object], tuple[Any, ...]]
 
 
 class Head(NamedTuple):
@@ -78,8 +76,7 @@ def dumps(
         pickler = _CallPickler(pieces := Pieces(), generators, arrays)
         pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
-    if set_up is None:
-        refuse_changes(generators, pickler.modules | generators.imported_inside)
+    refuse_changes(generators, pickler.modules, set_up)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
         raise pickle.PicklingError(
@@ -108,7 +105,16 @@ class RowPickler:
         self._set_up = set_up
         self._head: Head | None = None
         self._classes: list[type] = []
-        self._draws = functools.cache(leads_to_generator)
+        self._draws = functools.cache(self._check)
+
+    def _check(self, definition: object, modules: frozenset[str]) -> bool:
+        """Whether an argument's code leads to a generator. It raises if it would lack a change."""
+        (probe := Probe()).follow(definition)
+        if probe.snapshots:
+            return True
+        probe.follow(self._function)
+        refuse_changes(probe, {*modules, module_of(definition)}, self._set_up)
+        return False
 
     def dump(self, row: tuple[Any, ...]) -> PickledCall:
         bare: tuple[object, object, object] = self._function, (), {}
@@ -117,7 +123,9 @@ class RowPickler:
             self._head = None
         if _pickler.ATOMS.issuperset(map(type, row)):
             return PickledCall(head, pickle.dumps((row,)))
-        pickler = _ArgumentPickler(pieces := Pieces(), head.definitions, self._draws)
+        pickler = _ArgumentPickler(
+            pieces := Pieces(), head.definitions, lambda code: self._draws(code, head.modules)
+        )
         try:
             pickler.dump((row,))
             _environment.refuse_copy(pieces)
@@ -150,7 +158,12 @@ class _ArgumentPickler(_pickler.ReferringPickler):
         self.modules.add(module_of(value))
         reduced = super().reducer_override(value)
         is_definition = reduced is not NotImplemented and isinstance(value, (type, FunctionType))
-        if is_definition or value is sys.modules["__main__"]:
+        is_module = isinstance(value, ModuleType)
+        if (
+            is_definition
+            or (is_module and is_own_module(value.__name__))
+            or value is sys.modules["__main__"]
+        ):
             raise _DefinitionError
         if isinstance(value, _CODE) and self._draws(value):
             raise _DefinitionError
@@ -255,7 +268,7 @@ class _CallPickler(_pickler.Pickler):
             return self._generators.reduce(value, self.proto)
         if id(value) in self._arrays.reductions:
             return self._arrays.reductions[id(value)]
-        if isinstance(value, _CODE):
+        if isinstance(value, (*_CODE, ModuleType)):
             self._generators.follow(value)
         if isinstance(value, CodeType):
             self.lists_subclasses |= "__subclasses__" in value.co_names

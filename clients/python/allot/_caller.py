@@ -14,10 +14,11 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from allot import _arguments, _call_pickle, _parcel, _preload, _program
-from allot._call_pickle import PickledCall, SetUp
+from allot._call_pickle import PickledCall
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
 from allot._changed_modules import ChangedModuleError
+from allot._initializer import SetUp
 from allot._local_modules import own_folders
 from allot._parcel import Pieces
 from allot._pickler import load_value

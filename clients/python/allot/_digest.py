@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
+from allot._imported import namespace_of
+
 _PLAIN = frozenset((dict, list, tuple, set, frozenset, str, bytes, int, float, complex, bool))
 _COLLECTIONS = list, tuple, set, frozenset, deque
 # The libraries' classes that only hold what the program puts into them.
@@ -21,7 +23,7 @@ _DEEPEST = 40
 _CONTENT = "[]"
 
 
-class _Same:
+class Same:
     """Equal only for one object. It keeps alive only what cannot be referred to weakly."""
 
     def __init__(self, value: object) -> None:
@@ -32,7 +34,7 @@ class _Same:
             self._get = lambda: value
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, _Same) and self._get() is other._get() is not None
+        return isinstance(other, Same) and self._get() is other._get() is not None
 
 
 class Digester:
@@ -41,7 +43,8 @@ class Digester:
     A library's object, such as a logger, a lock or a connection, counts only as itself.
     """
 
-    def __init__(self, is_own_module: Callable[[str], bool]) -> None:
+    def __init__(self, is_own_module: Callable[[str], bool], module: str) -> None:
+        self._module = module
         self._is_own = is_own_module
         self._seen: dict[int, object] = {}
 
@@ -52,16 +55,27 @@ class Digester:
         if kind in _PLAIN:
             with suppress(ValueError):
                 return hash(marshal.dumps(value, _MARSHAL_VERSION))
+        if issubclass(kind, (type, types.FunctionType)) and self._is_read_at_home(value, depth):
+            return Same(value)
         if id(value) in self._seen or depth > _DEEPEST:
             return kind
         self._seen[id(value)] = value
+        if kind is types.MethodType:
+            return {"__self__": self.of(value.__self__, depth + 1), _CONTENT: Same(value.__func__)}
         content = self._content(value, depth + 1)
         fields = self._fields(value)
         if fields is None:
-            return _Same(value) if content is None else content
-        identity = _Same(value if issubclass(kind, (type, types.FunctionType)) else kind)
+            return Same(value) if content is None else content
+        identity = Same(value if issubclass(kind, (type, types.FunctionType)) else kind)
         named = {name: self.of(each, depth + 1) for name, each in fields.items()}
         return {**named, _CONTENT: (identity, content)}
+
+    def _is_read_at_home(self, definition: Any, depth: int) -> bool:
+        """A large package names each class in hundreds of places."""
+        home = definition.__module__
+        if type(home) is not str or (home == self._module and not depth):
+            return False
+        return namespace_of(home).get(definition.__name__) is definition
 
     def _content(self, value: Any, depth: int) -> object:
         kind = type(value)
@@ -69,6 +83,8 @@ class Digester:
             return [(self.of(k, depth), self.of(v, depth)) for k, v in list(dict.items(value))]
         if base := next((each for each in _COLLECTIONS if issubclass(kind, each)), None):
             return [self.of(each, depth) for each in list(base.__iter__(value))]
+        if kind is functools.partial:
+            return [self.of(each, depth) for each in (value.func, value.args, value.keywords)]
         if atom := next((each for each in (str, int, float) if issubclass(kind, each)), None):
             return atom.__repr__(value)
         if kind.__module__ == "random" or str(kind.__module__).startswith("numpy.random"):

@@ -1,8 +1,10 @@
 """Gives each call its own numbers from the global random generators that it uses."""
 
 import copy
+import dis
 import functools
 import gc
+import itertools
 import os
 import random
 import sys
@@ -11,8 +13,9 @@ from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from allot import _globals, _pickler
-from allot._imported import own_homes
+from allot._imported import namespace_of, own_homes
 from allot._own_code import codes_in, is_own_module
+from allot._unloaded import behind_imports
 
 # By process, as a fork can inherit a lock that is held.
 _locks: dict[int, threading.Lock] = {}
@@ -32,7 +35,11 @@ class Generators:
         # The modules of which it may read any global, and those that its functions import.
         self.read_by_text: set[str] = set()
         self.imported_inside: set[str] = set()
+        # Those that it has in hand, as a value.
+        self.modules: set[str] = set()
         self.has_own_definitions = False
+        self._is_sent = False
+        self._modules_by_name: dict[str, ModuleType] = {}
         self._read_in_modules: set[int] = set()
         # The program's own, which the call may run.
         self.functions: list[FunctionType] = []
@@ -47,6 +54,8 @@ class Generators:
 
     def take(self, used: Any, home: tuple[str, str] | None = None) -> None:
         """`home` is the module and the name of a global that does not travel."""
+        if self._is_sent:
+            return
         # A proxy's `__class__`, which `isinstance` asks for, may raise.
         kind = type(used)
         if issubclass(kind, functools.partial):
@@ -64,8 +73,36 @@ class Generators:
 
     def has_passed(self, value: object) -> bool:
         """Whether the code that it has followed may come by this global under another name."""
-        is_class = issubclass(type(value), type) and (id(value), ()) in self._seen
-        return is_class or self.reads_in_module(value)
+        has_state = issubclass(type(value), (type, _pickler.CACHED))
+        return (has_state and self.has_seen(value)) or self.reads_in_module(value)
+
+    def has_seen(self, value: object) -> bool:
+        return (id(value), ()) in self._seen
+
+    def names(self) -> set[str]:
+        return {name for each in self.functions for name in _names_in(each.__code__)}
+
+    def widen(self) -> None:
+        """A module can be handed to any function. It takes no generator from here on."""
+        self._is_sent, size = True, 0
+        names: set[str] = set()
+        while new := self.functions[size:]:
+            size += len(new)
+            for each in new:
+                names.update(_names_in(each.__code__))
+                package = each.__globals__.get("__package__") or ""
+                unloaded, loaded = behind_imports(each.__code__, package, len(sys.modules))
+                names |= unloaded
+                self.modules |= loaded
+                self.imported_inside |= loaded
+                if known := self._modules_by_name.keys() & _names_in(each.__code__):
+                    self._hold(*map(self._modules_by_name.get, known & _handed_on(each.__code__)))
+            for module in list(self.modules):
+                namespace = namespace_of(module)
+                for name in names & namespace.keys():
+                    self.named.add((module, name))
+                    self._read_in_modules.add(id(namespace[name]))
+                    self.follow(namespace[name])
 
     def reads_in_module(self, value: object) -> bool:
         """Whether that code comes by it in one of the program's modules, and not as a copy."""
@@ -84,6 +121,7 @@ class Generators:
     def follow(self, definition: object) -> None:
         """Takes those in the program's own modules that a function or class leads to."""
         left: list[tuple[Any, tuple[str, ...]]] = [(definition, ())]
+        self._hold(definition)
         while left:
             value, names = left.pop()
             if not issubclass(type(value), ModuleType):
@@ -109,6 +147,8 @@ class Generators:
                         self._read_in_modules.add(id(namespace[name]))
                         self.take(namespace[name], (module, name))
                     left.append((namespace[name], names))
+                    if type(namespace[name]) is ModuleType:
+                        self._modules_by_name[name] = namespace[name]
                 inside = _imported_inside(names, namespace)
                 self.imported_inside.update(each.__name__ for each in inside)
                 left += ((each, names) for each in inside)
@@ -116,17 +156,17 @@ class Generators:
             if is_own or issubclass(type(value), type):
                 self._read_in_modules.update(map(id, parts))
                 self.has_own_definitions |= is_own or bool(parts)
+            self._hold(*parts)
             left += ((part, names) for part in parts)
 
+    def _hold(self, *values: object) -> None:
+        names = (each.__name__ for each in values if type(each) is ModuleType)
+        self.modules.update(filter(is_own_module, names))
 
-class _Probe(Generators):
+
+class Probe(Generators):
     def _snapshot(self, generator: object) -> Any:
         return generator
-
-
-def leads_to_generator(definition: object) -> bool:
-    (probe := _Probe()).follow(definition)
-    return bool(probe.snapshots)
 
 
 def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[ModuleType]:
@@ -164,6 +204,17 @@ def _code_behind(value: Any) -> list[object]:
 @functools.lru_cache(maxsize=4096)
 def _names_in(code: CodeType) -> tuple[str, ...]:
     return tuple(dict.fromkeys(name for each in codes_in(code) for name in each.co_names))
+
+
+@functools.lru_cache(maxsize=4096)
+def _handed_on(code: CodeType) -> set[str]:
+    """The names that it uses as values, and not only for their attributes."""
+    steps = (step for each in codes_in(code) for step in dis.get_instructions(each))
+    return {
+        step.argval
+        for step, then in itertools.pairwise(s for s in steps if s.opname != "EXTENDED_ARG")
+        if step.opcode in dis.hasname and then.opname not in ("LOAD_ATTR", "LOAD_METHOD")
+    }
 
 
 def _is_generator(value: object) -> bool:

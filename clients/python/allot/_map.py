@@ -12,8 +12,9 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from allot._call_pickle import PickledCall, RowPickler, SetUp
+from allot._call_pickle import PickledCall, RowPickler
 from allot._caller import ChunkOutcome, Outcome, early_outcomes, unpicklable
+from allot._initializer import SetUp
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
 from allot.model import AllotError

@@ -6,23 +6,26 @@ That is what a peer gets by importing them. See journal/changed-modules.md.
 import sys
 import threading
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections import OrderedDict, defaultdict
+from collections.abc import Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from types import FunctionType, ModuleType
+from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
-from allot._digest import Digester, differences
+from allot._digest import Digester, Same, differences
 from allot._imported import Home, namespace_of
 from allot._own_code import has_source, is_own, is_own_module, loaded_spec
 
 # A global's name, and then those of the fields that lead to a part of it.
 Path = tuple[str, ...]
-# Imports do not read a global that took longer again, unless it was replaced or resized.
+# Imports read a global that took longer again only if its outline has changed. Nested ones, which
+# are many, treat every global so.
 _COSTLY_S = 0.002
 # Nor do they read one of these again while it is the same object.
-_CONSTANT = frozenset((type(None), bool, int, float, str, bytes, FunctionType, ModuleType))
+_CONSTANT = frozenset((type(None), bool, int, float, str, bytes, FunctionType, MethodType))
+_TABLES = frozenset((dict, list, set, defaultdict, OrderedDict))
 
 
 @dataclass
@@ -31,7 +34,8 @@ class Imported:
 
     spec: ModuleSpec | None
     digests: dict[str, object] = field(default_factory=dict)
-    costly: dict[str, object] = field(default_factory=dict)
+    outlines: dict[str, object] = field(default_factory=dict)
+    costly: set[str] = field(default_factory=set)
     constants: dict[str, object] = field(default_factory=dict)
     # For each global, the modules whose import changed it, as by registering in a table.
     changed_by: dict[str, set[str]] = field(default_factory=dict)
@@ -73,7 +77,10 @@ def changes(module: str, name: str) -> list[Path]:
     before, now = imported(module).digests, globals_of(module)
     if name not in now:
         return [(name,)] if name in before and name not in namespace_of(module) else []
-    return list(differences(before.get(name, ...), _digest(now[name]), (name,)))
+    is_lazy = "__getattr__" in namespace_of(module) and name not in before
+    if is_lazy and (callable(now[name]) or type(now[name]) is ModuleType):
+        return []
+    return list(differences(before.get(name, ...), _digest(module, now[name]), (name,)))
 
 
 def globals_of(module: str, but: Mapping[str, object] = {}) -> dict[str, Any]:
@@ -87,33 +94,45 @@ def globals_of(module: str, but: Mapping[str, object] = {}) -> dict[str, Any]:
     }
 
 
-def _digest(value: object) -> object:
-    return Digester(is_own_module).of(value)
+def _digest(module: str, value: object) -> object:
+    return Digester(is_own_module, module).of(value)
 
 
 def _outline(value: Any) -> object:
-    return id(value), len(value) if type(value) in (dict, list, set) else None
+    """It is quick, and shows what is replaced, or grows by an entry as a registry does."""
+    fields = []
+    if type(value).__dictoffset__ and not issubclass(type(value), ModuleType):
+        with suppress(AttributeError, TypeError):
+            fields = list(object.__getattribute__(value, "__dict__").values())
+    return [len(each) if type(each) in _TABLES else id(each) for each in (value, *fields)], id(
+        value
+    )
 
 
 def _note(module: str, record: Imported) -> Imported:
     for name, value in globals_of(module).items():
-        if type(value) in _CONSTANT:
-            record.constants[name] = value
         began = time.thread_time()
-        record.digests[name] = _digest(value)
+        record.digests[name] = _digest(module, value)
+        if type(value) in _CONSTANT or type(record.digests[name]) is Same:
+            record.constants[name] = value
         if time.thread_time() - began > _COSTLY_S:
-            record.costly[name] = _outline(value)
+            record.costly.add(name)
+        record.outlines[name] = _outline(value)
     _imported[module] = record
     return record
 
 
-def _changed(modules: Iterable[str]) -> dict[Home, object]:
+def _changed(modules: Iterable[str], new: Container[str] = ()) -> dict[Home, object]:
+    """Those that are `new` are read whole, so that no import's work is left for a change."""
     found = {}
     for module in modules:
         record = _imported[module]
-        for name, value in globals_of(module, but=record.constants).items():
-            if record.costly.get(name) != _outline(value):
-                digest = _digest(value)
+        for name, value in globals_of(
+            module, but={} if module in new else record.constants
+        ).items():
+            is_read = module in new or not (_importing.stack or name in record.costly)
+            if is_read or record.outlines.get(name) != _outline(value):
+                digest = _digest(module, value)
                 if digest != record.digests.get(name, ...):
                     found[module, name] = digest
     return found
@@ -143,11 +162,14 @@ def _end(module: str, record: Imported) -> None:
     """What has changed meanwhile is this import's doing, and a peer's import would do it too."""
     record.after = {home for home in _importing.changed_before if home[0] != module}
     _imported.pop(module, None)
-    others = _used_by(module) if _importing.stack else list(_imported)
-    for (other, name), digest in _changed(others).items():
+    others, new = (
+        (_used_by(module), set()) if _importing.stack else (list(_imported), record.loaded)
+    )
+    for (other, name), digest in _changed(others, new).items():
         if (other, name) not in _importing.changed_before:
             _imported[other].digests[name] = digest
             _imported[other].constants.pop(name, None)
+            _imported[other].outlines[name] = _outline(namespace_of(other).get(name))
             _imported[other].changed_by.setdefault(name, set()).add(module)
     _note(module, record)
 

@@ -9,9 +9,12 @@ from pathlib import Path
 
 HEAD = """
 from allot import _call_pickle, _changed_modules
-def verdict(fn):
+def verdict(fn, *rows, initializer=None, initargs=()):
     try:
-        _call_pickle.dumps((fn, (), {}))
+        set_up = initializer and (initializer, initargs)
+        _call_pickle.dumps((fn, (), {}), set_up)
+        for row in rows:
+            _call_pickle.RowPickler(fn, set_up).dump((row,))
         print("sent")
     except _changed_modules.ChangedModuleError as error:
         print(str(error).split()[0])
@@ -120,3 +123,135 @@ class ChangedModulesTest(unittest.TestCase):
             verdict(lambda: m.W), verdict(lambda: m.ARGS), verdict(m.outer)
         """
         self.assert_verdicts("m.W m.ARGS.rate m.inner", script, m=module)
+
+    def test_a_cache_that_a_peer_would_fill_otherwise_is_refused(self) -> None:
+        module = """
+            import uuid
+            RATE, TABLE, RUN, IDS, SEEN, COUNTS, ALL = 1, None, None, {}, {}, {}, {}
+            def table():
+                global TABLE
+                if TABLE is None: TABLE = [RATE]
+            def run():
+                global RUN
+                if RUN is None: RUN = uuid.uuid4().hex
+            def id_of(word):
+                if word not in IDS: IDS[word] = len(IDS)
+            def see(word):
+                if word not in SEEN: SEEN[word] = True
+            def count(word):
+                before = COUNTS.get(word, 0)
+                if word: COUNTS[word] = before + 1
+            def add(n):
+                if n not in ALL: ALL[n] = n
+            def total(): return add(2) or sum(ALL.values())
+        """
+        script = """
+            import m
+            m.RATE = 5
+            m.table(), m.run(), m.id_of("a"), m.see("a"), m.count("a"), m.add(1)
+            m.RATE = 1
+            for fn in m.table, m.run, m.id_of, m.see, m.count, m.total: verdict(fn)
+        """
+        self.assert_verdicts("m.TABLE m.RUN m.IDS m.SEEN m.COUNTS m.ALL", script, m=module)
+
+    def test_a_cache_that_the_script_changes_by_any_name_is_refused(self) -> None:
+        module = """
+            class Model:
+                def fit(self, rate): self.rate = rate
+            MODEL = None
+            def model():
+                global MODEL
+                if MODEL is None: MODEL = Model()
+                return MODEL
+        """
+        for expected, line in (
+            ("sent", "vars(m.model()).get('rate')"),
+            ("m.MODEL", "m.model().rate = 5"),
+            ("m.MODEL", "mine = m.model(); mine.fit(5)"),
+            ("m.MODEL", "def tune(given): given.rate = 5\ntune(m.model())"),
+            ("m.MODEL", "m.model(); from m import MODEL as mine; mine.rate = 5"),
+            ("m.MODEL", "setattr(m, 'MODEL', 5)"),
+            ("m.MODEL", "from unittest.mock import patch; patch('m.MODEL', 5).start()"),
+        ):
+            self.assert_verdicts(expected, f"import m\n{line}\nverdict(m.model)", m=module)
+
+    def test_so_is_one_of_functools(self) -> None:
+        module = "import functools\n@functools.cache\ndef settings(): return {}"
+        script = "import m; m.settings()['rate'] = 5; verdict(m.settings)"
+        self.assert_verdicts("m.settings()", script, m=module)
+
+    def test_a_notebooks_cells_are_its_script(self) -> None:
+        module = "MEMO = {}\ndef square(n):\n if n not in MEMO: MEMO[n] = n * n"
+        script = """
+            del __file__
+            _ih = ["", "import m; m.square(2)", "not Python"]
+            exec(_ih[1]), verdict(m.square)
+            _ih.append("m.MEMO[2] = 5")
+            exec(_ih[-1]), verdict(m.square)
+        """
+        self.assert_verdicts("sent m.MEMO", script, m=module)
+
+    def test_the_code_of_a_maps_arguments_counts(self) -> None:
+        module = "RATE = 1\ndef rate(): return RATE\nclass Row:\n def run(self): return RATE"
+        script = """
+            import m
+            verdict(id, m.Row(), m.rate)
+            m.RATE = 5
+            verdict(id, m.Row()), verdict(id, m.rate), verdict(lambda given: given.RATE, m)
+        """
+        self.assert_verdicts("sent m.RATE m.RATE m.RATE", script, m=module)
+
+    def test_a_setting_is_reached_through_a_value_or_a_module_that_is_not_loaded(self) -> None:
+        module = """
+            import config
+            def read(given): return given.RATE
+            class Job:
+                settings, size = config, 1
+                def rate(self): return self.settings.RATE
+            class Box:
+                def get(self): return self.size
+            BOX = Box()
+            get = BOX.get
+        """
+        script = """
+            import config, m
+            def late():
+                import train
+                return train.run()
+            verdict(late)
+            config.RATE = m.BOX.size = 5
+            for fn in lambda: m.read(config), m.Job().rate, late, lambda: m.get(): verdict(fn)
+        """
+        self.assert_verdicts(
+            "sent config.RATE config.RATE config.RATE m.get.__self__.size",
+            script,
+            m=module,
+            config="RATE = 1",
+            train="import config\ndef run(): return config.RATE",
+        )
+
+    def test_an_initializer_excuses_only_what_it_may_change(self) -> None:
+        module = """
+            RATE, SIZES = 1, {}
+            def load(rate):
+                global RATE
+                RATE = rate
+            def read(): return RATE, SIZES
+        """
+        script = """
+            import m
+            m.load(5)
+            for set_up in print, m.read, m.load, lambda: setattr(m, "RATE", 5):
+                verdict(m.read, initializer=set_up)
+            verdict(m.read, initializer=setattr, initargs=[m, "RATE", 5])
+            m.SIZES["a"] = 1
+            verdict(m.read, initializer=m.load)
+            verdict(m.read, initializer=lambda: (m.load(5), m.SIZES.update(a=1)))
+        """
+        self.assert_verdicts("m.RATE m.RATE sent sent sent m.SIZES sent", script, m=module)
+
+    def test_a_name_that_a_module_loads_on_demand_is_no_change(self) -> None:
+        module = "def __getattr__(name):\n if name != 'run': raise AttributeError\n"
+        module += " import work; globals()[name] = work.run; return work.run"
+        script = "import m; m.run(); verdict(lambda: m.run())"
+        self.assert_verdicts("sent", script, m=module, work="def run(): pass")

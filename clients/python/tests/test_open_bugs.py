@@ -51,7 +51,8 @@ class OpenBugs(PoolTestCase):
             submit = "submit", "--lane=a", f"--job={job}", f"--array=2-{last}", "--"
             self.allot(*submit, "echo", "{}")
             self.assert_no_success(*submit, "echo", "other{}")
-            self.assertEqual(self.client.wait_for_job("a", job)[0].total, last - 1)
+            self.client.wait_for_job("a", job)
+            self.assertEqual(len(list(self.client.tasks("a", job=job))), last - 1)
 
     def test_a_stored_script_does_not_succeed_without_its_index(self) -> None:
         self.assert_no_success_of_stored('echo "part-$PBS_ARRAYID"')
