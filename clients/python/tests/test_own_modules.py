@@ -128,6 +128,28 @@ class OwnModulesTest(alike.ScriptTestCase):
         """
         self.assert_refused("model.Base.rate", script)
 
+    def test_a_module_keeps_what_its_peer_gives_it(self) -> None:
+        script = """
+            import os
+            os.environ["PLACE"] = "here"
+            config = own_module("config", '''
+                import os
+                PLACE = os.environ.get("PLACE", "peer")
+                MODE = EXACT = type("Mode", (), {})()
+                class Store:
+                    loaded, rows = False, 0
+                    def get(self):
+                        if not self.loaded: self.rows, self.loaded = 6, True
+                        return self.rows
+                STORE = Store()
+                def read(): return PLACE, MODE is EXACT, STORE.get()
+            ''')
+            config.MODE, config.STORE.loaded = config.EXACT, False
+            config.read()
+            print(*call(config.read))
+        """
+        self.assert_prints("peer True 6", script, "allot")
+
     def test_a_login_that_the_script_set_is_refused(self) -> None:
         script = """
             import logging, multiprocessing, os
