@@ -99,7 +99,8 @@ test("lanes that wait rank above an idle one, and one that has started nothing w
   const page = await visit(t, { replies });
   await page.getByLabel("Order").selectOption("Furthest behind");
   await see(row(page, "team-31/lane-4"), "50%");
-  assert.deepEqual((await laneNames(page)).slice(0, 2), ["team-1/lane-1", "team-31/lane-4"]);
+  const ranked = await laneNames(page);
+  assert.deepEqual([ranked[0], ranked.includes(idle)], ["team-31/lane-4", false]);
 
   await page.getByLabel("Order").selectOption("Longest wait");
   await see(page, "≤ 4.1 s");

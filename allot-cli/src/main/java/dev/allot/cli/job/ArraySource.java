@@ -54,7 +54,8 @@ public final class ArraySource implements JobSource {
   }
 
   /** Release 0.8.0 did not set Slurm's index, so an array that it began is resumed without it. */
-  public SentJob send(AllotClient client, Completion completion, PrintWriter err) throws IOException {
+  public SentJob send(AllotClient client, Completion completion, PrintWriter err)
+      throws IOException {
     String job = template.job();
     try {
       return JobSender.send(client, completion.of(this), job, err);
@@ -65,7 +66,8 @@ public final class ArraySource implements JobSource {
           || firstBatchConflicts(client, job, completion, false)) {
         throw e;
       }
-      return JobSender.send(client, completion.of(action -> items(MAX_TASKS, false, action)), job, err);
+      return JobSender.send(
+          client, completion.of(action -> items(MAX_TASKS, false, action)), job, err);
     }
   }
 
@@ -84,7 +86,8 @@ public final class ArraySource implements JobSource {
       for (long index = range.first(); index <= range.last() && left-- > 0; index += range.step()) {
         String item = range.item(index);
         TaskRequest task = Templates.withItem(Templates.filled(template, placeholder, item), item);
-        action.accept(new Item(index, () -> "index " + item, setsIndex ? withSlurmIndex(task, index) : task));
+        action.accept(
+            new Item(index, () -> "index " + item, setsIndex ? withSlurmIndex(task, index) : task));
       }
     }
   }

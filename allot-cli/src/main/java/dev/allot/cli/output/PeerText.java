@@ -52,7 +52,10 @@ public final class PeerText {
     int unnamed = peers.size() - MOST_NAMED;
     return peers.stream()
             .limit(MOST_NAMED)
-            .map(peer -> "%s (%s) died at %s".formatted(peer.host(), peer.address(), moment(peer.diedAtMs())))
+            .map(
+                peer ->
+                    "%s (%s) died at %s"
+                        .formatted(peer.host(), peer.address(), moment(peer.diedAtMs())))
             .map(Text::printable)
             .collect(Collectors.joining(", "))
         + (unnamed > 0 ? ", and " + Text.count(unnamed) + " more" : "");

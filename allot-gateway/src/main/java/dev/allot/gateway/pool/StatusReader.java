@@ -88,7 +88,7 @@ public final class StatusReader {
                                 list.unavailable(),
                                 risksOf(view),
                                 new UpgradeProgress(view).unfinished(),
- list.returned()));
+                                list.returned()));
                       }));
         });
   }

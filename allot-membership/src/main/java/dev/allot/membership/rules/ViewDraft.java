@@ -248,14 +248,17 @@ public final class ViewDraft {
     }
   }
 
-  /** Workers vanish all the time, and a pool that stops as a whole cannot note why each peer did. */
+  /**
+   * Workers vanish all the time, and a pool that stops as a whole cannot note why each peer did.
+   */
   private @Nullable Long lastDeathOf(Member newcomer, List<Member> replaced) {
     if (base.level() < 7 || newcomer.workerOnly()) {
       return null;
     }
     Member last =
         Stream.concat(
-                replaced.stream().map(life -> afterRestart ? life : AgreedView.asGone(life, wallMs)),
+                replaced.stream()
+                    .map(life -> afterRestart ? life : AgreedView.asGone(life, wallMs)),
                 base.gone().stream().filter(newcomer::succeeds))
             .findFirst()
             .orElse(null);

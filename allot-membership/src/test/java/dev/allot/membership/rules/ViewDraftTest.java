@@ -70,7 +70,8 @@ class ViewDraftTest {
 
     change(draft -> draft.admit(afterSilent(moved)));
 
-    assertThat(view.roster().onDisk(3)).isEqualTo(moved.planning(PlannedStop.none(view.epoch())).afterDeathAt(suspectedAtMs));
+    assertThat(view.roster().onDisk(3))
+        .isEqualTo(moved.planning(PlannedStop.none(view.epoch())).afterDeathAt(suspectedAtMs));
   }
 
   @Test

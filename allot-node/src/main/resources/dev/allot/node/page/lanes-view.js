@@ -37,13 +37,14 @@ const ORDERS = {
 };
 
 /**
- * The part of its due that it lacked over the period, which the column "Of due" shows. Any lane
- * lacks all of it for an instant, between two tasks.
+ * From 0 to 1, by the period's figure in the column "Of due". Any lane lacks all of its due for an
+ * instant, between two tasks.
  *
- * @param {Lane} lane
+ * @param {Lane} lane one that has nothing waiting and is not slowed misses nothing now, so it comes later
  */
 function behind(lane) {
-  return lane.partial ? NaN : 1 - receivedOfDue(lane);
+  const lack = lane.partial ? NaN : 1 / (1 + receivedOfDue(lane));
+  return lane.waiting === 0 && !lane.slowed ? lack - 1 : lack;
 }
 
 /** @param {Lane} lane if none of its waiting tasks has started lately, its wait is not known */
