@@ -11,6 +11,7 @@ import dev.allot.exec.TestRunner;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.mount.HiddenPaths;
 import dev.allot.log.Log;
@@ -97,6 +98,23 @@ class ImageTest extends RunnerCase {
     var task =
         TaskRequest.builder("a").key("key").image(IMAGE).script("echo $1").command(List.of("hi"));
     TestRunner.assertEnded(peer.run(task.build()), 0, "hi\n");
+  }
+
+  @Test
+  void itStandsStillInALapseOfTheLease() throws Exception {
+    assumeCgroup(Cgroup.UNIFIED);
+    Path open = folder.resolve("open");
+    var waiting = request("echo; until [ -e /open/go ]; do :; done; echo >/open/did").toBuilder();
+    var task = peer.start(waiting.mounts(List.of(open + ":/open")).build());
+    TestRunner.await(() -> !peer.printed(task).isEmpty());
+    peer.lapse();
+    Files.createFile(open.resolve("go"));
+    Thread.sleep(200);
+    assertThat(open.resolve("did")).doesNotExist();
+    peer.runner.renewLease(600_000_000);
+
+    TestRunner.assertEnded(task.exit().join(), 0, "\n");
+    assertThat(open.resolve("did")).exists();
   }
 
   @Test

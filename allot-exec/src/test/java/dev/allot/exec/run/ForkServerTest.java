@@ -89,6 +89,23 @@ class ForkServerTest extends RunnerCase {
   }
 
   @Test
+  void aWarmTaskStandsStillInALapseOfTheLeaseAndItsServerGoesOn() throws Exception {
+    Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
+    assertThat(printed("")).isEqualTo("1");
+    String code = "while not os.path.exists('%s/go'): pass\nos.mkdir('%<s/did')".formatted(signs);
+    TestRunner.Started task = peer.start(task("a", code).build());
+    TestRunner.await(() -> peer.printed(task).equals("2"));
+    peer.lapse();
+    Files.createFile(signs.resolve("go"));
+    Thread.sleep(200);
+    assertThat(signs.resolve("did")).doesNotExist();
+    peer.runner.renewLease(600_000_000);
+
+    TestRunner.assertEnded(task.exit().join(), 0, "2");
+    assertThat(printed("")).isEqualTo("3");
+  }
+
+  @Test
   void aReportEndsATaskOnlyOnceItIsWhole() {
     String inPieces =
         """
