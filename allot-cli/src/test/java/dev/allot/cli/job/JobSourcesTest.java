@@ -24,7 +24,8 @@ class JobSourcesTest {
 
     assertThat(items).extracting(JobSource.Item::number).containsExactly(7L, 10L, 20L, 30L);
     assertThat(items.getFirst().task().command()).containsExactly("run", "out-7");
-    assertThat(items.getFirst().task().env()).isEqualTo(Map.of("ALLOT_ITEM", "7"));
+    assertThat(items.getFirst().task().env())
+        .isEqualTo(Map.of("ALLOT_ITEM", "7", "SLURM_ARRAY_TASK_ID", "7"));
   }
 
   @ParameterizedTest
