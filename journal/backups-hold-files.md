@@ -43,7 +43,7 @@ A restore takes an empty store. It also adds to the original's, so that the manu
 
 `OldBackupHold` reads the listings that 0.8.0 left. An operator often upgrades just after a backup, before the sweep that lists it, so it lists the whole lane if there is none. A marker in the store could end the hold, but a store that is full of held files would refuse it. So the configuration does.
 
-A program that saves pages over HTTP, as 0.8.0 described, still gets a backup without files, but the pool no longer holds files for it. Keeping that hold meant keeping all of the old design.
+A client of 0.8.0, or a program that saves pages as it described, counts on the pool to hold files for it. Keeping that hold meant keeping all of the old design. At first such a backup succeeded with no files, in silence. Now a pool with a store refuses a page unless the caller says whether it wants files. We weighed refusing only the confirmation, which would leave the caller its rows, but a backup to a pipe sends none.
 
 ## Checks
 

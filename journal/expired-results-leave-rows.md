@@ -6,15 +6,30 @@ A follower may wait longer than its job's results last. Their list of files was 
 
 ## The design
 
-`Expiry` writes `KeptResults` in the batch that deletes the results: one row for each job and step. They last as long as the job's counts, which `Letter.Forget` deletes only after its takers have ended. The options below were weighed by reading.
+`Expiry` writes `KeptResults` in the batch that deletes the results: one row for each job and step. They last while the job has a follower. The options below were weighed by reading.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | Which successes? | All, so that a worker can compare its list with the job's count. A job that still runs stops at 1,250,000 on a shard, as no follower takes so many. | Only those with files, and a count of the others. It cannot tell an item with no files from one that failed. |
-| Which jobs? | All. | Only those with takers. A shard would have to ask the home, and the answer races with a new taker. |
+| Which jobs? | All, for a while. | Only those with takers. A shard would have to ask the home, and the answer races with a new taker. |
 | Who deletes them? | `JobSweep`, a page at a time, once the job has no counts. That also covers dead lanes and imported jobs. | The letter itself. It would scan inside a batch of mail, and could delete a million rows at once. |
 
-**The cost.** A job's collected files last as long as the job. One that is extended for weeks keeps them all, and they count toward the quota. We did not measure what the rows add to expiry.
+We did not measure what the rows add to expiry.
+
+## A job that never ends
+
+At first the rows lasted as long as the job. A model tester extended one job by a task a second, each collecting 1 MB, with a retention of 10 s and a quota of 60 MiB. The store filled, and 38 of 100 tasks failed. An `Executor` that runs for weeks does just that, and 0.8.0 freed such files with their results.
+
+| Option | Verdict |
+| --- | --- |
+| Tell users to rename the job now and then | Programs that ran on 0.8.0 would fail after weeks. |
+| The sweeper marks only the rows of jobs that have takers | The rows would name deleted sets, so backups would fail and late takers be accepted. |
+| Keep no rows for an `Executor`'s calls | It leaves out every other job that is extended. |
+| **The shard asks the job's home, and drops old rows if nothing follows the job** | Chosen. The same run levels off at 17 MB, and no task fails. |
+
+Three rules cover the race with a new taker, which we had first rejected this for. A taker that comes when no result has expired has an eighth of the retention to reach the home. One that comes later is accepted only with a pin, as in 0.8.0, so it waits while the store is away. And an answer counts only in the era of its question, which is not asked for a while after a shard has gone back in time.
+
+**What stays.** A taker whose shard is cut off from the home for that eighth, from the moment of its acceptance, can lose rows that no pin has, and then fails and says so. A job that is extended for ever while a task waits for it still keeps its files.
 
 ## A wrong guess
 
@@ -22,4 +37,4 @@ We expected to delete pins. A failed taker can be rerun after its job's record h
 
 ## Checks
 
-`KeptResultsSwarmTest` draws jobs, followers, faults and a restore, and compares the rows with each job's successes. It found that [a restore made the home forget a taker](bugs/restored-taker-lost-its-job.md), in 3 of 60 seeds. After that mend 120 seeds pass. Its first seed catches two planted bugs: rows that go early, and rows that stay.
+`KeptResultsSwarmTest` draws jobs, followers, faults and a restore, and compares the rows with each job's successes. It found that [a restore made the home forget a taker](bugs/restored-taker-lost-its-job.md), in 3 of 60 seeds. After that mend 120 seeds pass. It also draws jobs that outlast their results. Its first seed catches four planted bugs, in which rows go early or stay.

@@ -35,7 +35,9 @@ Three stable peers of 4 slots shared four cores with a stand-in for S3 that dela
 | 100 ms a write | 240 | 4.2 s | 3.6 s | all |
 | 1 s a write | 48 | 3.6 s | 3.4 s | all |
 
-So a task keeps its slot for one write, which makes these 2.6 times as slow with a store of 100 ms. That is about what 0.8.0 cost at this width. On wider stable peers 0.8.0 skipped the wait once four copies were under way, so they may lose more, which was not measured. Freeing the slot before the copy would end this cost, and needs a worker that holds an outcome apart from its slot. It was not tried.
+So a task keeps its slot for one write, which makes these 2.6 times as slow with a store of 100 ms. That is about what 0.8.0 cost at this width. On wider stable peers 0.8.0 skipped the wait once four copies were under way, so they may lose more, which was not measured.
+
+A model tester then gave each write 3 s: 18 such tasks on three slots took 17 s to start, and were charged 30 ms each. So a run whose copy has taken half a second now counts as waiting for the store, which the worker already answers by suspending it and freeing its slots. The same tasks now start within 4.5 s, or 2.4 s with 100 ms in place of that half second. We kept the longer time so that a store of ordinary speed suspends nothing: the status shows a lane with suspended tasks as waiting for its share. Freeing the slot at once would need a worker that holds an outcome apart from its slot, and was not tried.
 
 With the frozen disk, the 200 tasks now take 0.8 s and add no thread, and the status names the store.
 

@@ -99,8 +99,8 @@ final class Explainer {
     if (Boolean.TRUE.equals(task.suspended())) {
       return say(
           Cause.SUSPENDED,
-          "It is suspended on %s, where it waits for memory or for word from the pool. It will go on"
-              + " by itself.",
+          "It is suspended on %s, where it waits for memory, for word from the pool, or for its"
+              + " output to be stored. It will go on by itself.",
           peer);
     }
     Double speed = task.speed();

@@ -253,7 +253,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     private void report(Exit exit, Consumer<Exit> onExit) {
       outputs.end(output, exit.code() == 0 && !exit.killed());
-      run.keptOutput(outputs.offer(output, exit, files));
+      run.keepOutput(() -> outputs.offer(output, exit, files));
       answer(() -> onExit.accept(run.timed(exit)));
     }
   }

@@ -353,7 +353,7 @@ public interface Runner {
       return 0;
     }
 
-    /** Whether its processes have ended, and its files wait for a file store that is away. */
+    /** Whether its processes have ended, and its files or output wait for the file store. */
     default boolean awaitsFileStore() {
       return false;
     }

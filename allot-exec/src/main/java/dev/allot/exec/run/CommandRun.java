@@ -43,11 +43,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
 public final class CommandRun implements Runner.Run {
   private static final String NO_SPACE = "No space left on device";
+
+  /** A copy of output that takes less is not worth suspending the task for. */
+  private static final long QUICK_COPY_NANOS = 500_000_000;
 
   private final Runner.Launch launch;
   private final RunOutput output;
@@ -64,6 +68,7 @@ public final class CommandRun implements Runner.Run {
   private volatile boolean storing;
   private volatile @Nullable String uncollected;
   private volatile Map<Output.Stream, LongOutput> longOutput = Map.of();
+  private volatile @Nullable Long copyingSinceNanos;
   private boolean stoppedWhileStoring;
   private volatile boolean crowdedOut;
   private long leftoverBytes;
@@ -187,7 +192,9 @@ public final class CommandRun implements Runner.Run {
   @Override
   public boolean awaitsFileStore() {
     Staging staged = staging;
-    return staged != null && staged.awaitsStore();
+    Long since = copyingSinceNanos;
+    return (staged != null && staged.awaitsStore())
+        || (since != null && System.nanoTime() - since >= QUICK_COPY_NANOS);
   }
 
   @Override
@@ -196,8 +203,14 @@ public final class CommandRun implements Runner.Run {
     return staged != null ? staged.collected() : null;
   }
 
-  public void keptOutput(Map<Output.Stream, LongOutput> places) {
-    longOutput = places;
+  /** Its slots are free while that takes long. */
+  public void keepOutput(Supplier<Map<Output.Stream, LongOutput>> copy) {
+    copyingSinceNanos = System.nanoTime();
+    try {
+      longOutput = copy.get();
+    } finally {
+      copyingSinceNanos = null;
+    }
   }
 
   @Override

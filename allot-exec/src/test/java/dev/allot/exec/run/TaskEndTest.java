@@ -6,6 +6,7 @@ import static dev.allot.exec.TestRunner.sleepers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Runner;
@@ -16,6 +17,7 @@ import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Nested;
@@ -67,6 +69,29 @@ class TaskEndTest {
         peer.run(TestRunner.shell("a", script).toBuilder().retries(1).build());
       }
       assertThat(kept).containsExactly("failed", "");
+    }
+
+    @Test
+    void aRunAwaitsTheStoreWhileItsOutputIsCopiedSoThatItsSlotsAreFreed()
+        throws InterruptedException {
+      var copied = new CompletableFuture<List<EndedStream>>();
+      peer.runner.useFileStore(
+          Reflection.newProxy(
+              FileSupply.class,
+              (_, method, _) ->
+                  method.getName().equals("keepOutput")
+                      ? copied.join()
+                      : Defaults.defaultValue(method.getReturnType())));
+      TestRunner.Started task = peer.start(TestRunner.shell("a", "seq 5000"));
+      try {
+        TestRunner.await(task.run()::awaitsFileStore);
+        assertThat(task.exit()).isNotDone();
+      } finally {
+        copied.complete(List.of());
+      }
+
+      assertThat(task.exit().join().code()).isZero();
+      assertThat(task.run().awaitsFileStore()).isFalse();
     }
 
     @Test
