@@ -10,15 +10,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| N13, in part | [An identical task fills another's gap.](identical-task-fills-anothers-gap.md) | `LateOpeningStoriesTest` |
-| scripts-12, in part | [JSON lines that extend an array are taken for its tasks.](json-lines-position-was-not-its-key.md) | `PipelinesTest` |
-| N15, in part | [After a restore, a late follower of an extended job does not wait again.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
-| callers-6, in part | [A job's cancel does not stop its sender.](sbatch-was-cancelled-while-it-sent.md) | `LateOpeningStoriesTest` |
-| callers-16, in part | [A follower does not wait for what its generator gives later.](follower-ahead-of-its-calls-tasks.md) | `test_parts.py` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
-| N21, in part | [Two senders in different sets of lanes fix a tag differently.](a-job-ran-two-images.md) | `FileStoriesTest` |
-| N25, in part | [A failed leftover passes.](checks-see-only-what-is-sent.md) | `test_open_bugs.py` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
@@ -28,7 +21,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
 | N73 | [Linux leaves a lane short of CPU.](borrower-takes-a-neighbours-cpu.md) | `SpeedTest` |
-| levels-4, at level 5 | [A task of a job of 0.6.0 loses its job's id when its shard moves.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
 | | [Two jobs wait for each other if two shards go back to different moments.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
@@ -52,11 +44,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
 | | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
 | N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | The manual states it. That entry says why whole stores are not. |
-| admin-7, at level 5 | [At-most-once tasks run again if an empty folder recovers refounded copies.](at-most-once-tasks-run-again-unmarked.md) | Level 5 has no message for it, and the manual says which peer to ask. |
 | recheck-back-7, in part | [Wrong clocks lower a fencing token.](attempts-after-going-back.md) | If most are wrong, or one of two, nothing says which is right. |
 | steward-3 and steward-4, in part | [With no freezer, a starved parent sees a suspension.](parents-saw-a-suspension.md) | It needs starved cores. |
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
-| N22, in part | [A follower misses the unsent calls of a program that is cut off.](link-to-a-rerun-vanished.md) | The pool cannot know of them. |
 | callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |

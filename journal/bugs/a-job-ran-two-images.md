@@ -19,3 +19,5 @@ That left each lane's record to decide alone. So two senders who began a job in 
 **Still open.** Two senders can still race for a job's 17th image, or if they begin it at once in different sets of lanes. No record is then common to both decisions. `soDoTwoWhoBeginItAtOnceInDifferentSetsOfLanes` is expected to fail.
 
 **Tests.** `test_image_tags.py` failed before, as did `twoSendersWhoSawATagAtDifferentDigestsRunOneImage` and `twoSendersWhoBeginAJobInTwoLanesRunOneImage` in `FileStoriesTest`. `aLaneThatJoinsAJobKeepsItsImageForLaterTasks` covers the tester's case.
+
+**Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).

@@ -21,3 +21,5 @@ We tried filling gaps only by key. This bug's test then passed, and four cases o
 **What the mend broke.** A model tester found that the clients took a retry's key for a user's own, so a resend under it left its part open (recheck-links-1, `theKeyOfARetryIsMadeUpToo`). A retry also took away the right to drop what a `job_size` does not need (recheck-links-4, `aRetryLeavesTheRightToDropWhatASizeDoesNotNeed`). Both are mended.
 
 **Run later on the code before the mend (91a3c143).** Python's `test_the_new_key_of_a_task_that_its_job_lacks_names_the_first` fails there.
+
+**Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).

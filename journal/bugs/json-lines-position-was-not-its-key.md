@@ -15,3 +15,5 @@ Another model tester found that both mends had done harm. Lines with positions t
 **What stays.** A job whose first tasks came from 0.7.0, an array or a program still looks like an older one. Lines that extend it need keys, or they are compared with its first tasks, and taken for those if they are equal. To go by positions whenever the tasks differ would run an older job twice if it was repeated with another option. `soDoTheyExtendAnArray` is expected to fail.
 
 **Test.** `PipelinesTest.aLineIsFoundByItsPosition`.
+
+**Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).

@@ -21,3 +21,5 @@ A follower of `JOB.rerun-1` also waits for the reruns of the job's other lanes, 
 **Tests.** `FalseSuccessStoriesTest` and `JobModelTest`.
 
 **Run later on the code before the mend (91a3c143).** `test_so_does_a_follower_that_another_program_sends` fails there.
+
+**Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).

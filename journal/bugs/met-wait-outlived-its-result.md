@@ -49,3 +49,5 @@ Such a record is damaged, and asks each shard whether its tasks have ended. A wa
 - A follower of an extended job does not wait again if it was sent late, or if the job had not succeeded when the shard went back. The job's later tasks may wait for that very follower. `soDoesALateFollowerOfSuchAJob` is expected to fail. We [tried letting late followers wait again](../two-more-tries-on-jobs.patch). That test passed, but one plain refill then left two jobs waiting for each other, which end without it. So we undid it.
 - Two jobs that followed each other in turn still wait for each other if the later task's shard has gone back too, at another moment. Counts cannot tell that task from a forgotten one, and guessing would start a follower too early. A cancel ends the wait. `soDoTheyIfTwoShardsGoBackToDifferentMoments` is expected to fail.
 - A job whose task fails anew after the recovery reads as failed until it is rerun again, even if its old rerun repeats that very task.
+
+**Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).

@@ -13,3 +13,5 @@
 **What stays.** A task that was sent at level 5 loses the id if its shard moves while it is unfinished, until the job is sent more. The new owner cannot tell it from the tasks of 0.6.0, which must run while the home is away.
 
 **Tests.** `OldJobStoriesTest.aNewTaskOfAnOldJobHasItsId` and `aNewTaskOfAnOldJobHasItsIdOnceTheUpgradeIsFinished`. `andKeepsItThroughARestart` is expected to fail.
+
+**Since level 7** no pool [runs at level 5](../leaving-a-level-behind.md), and the code for it is gone.

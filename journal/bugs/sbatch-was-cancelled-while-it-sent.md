@@ -19,3 +19,5 @@
 **Run later on the code before the mend (91a3c143).** The test fails there, at its first case: elements are left after the signal.
 
 **A cost that a later model tester found (last-calls-10).** A held array does not drain, so one of several requests must now fit under its lane's `max_waiting`. Otherwise `sbatch` fails after 30 s, and nothing runs. In 0.7.0 it was sent as the lane drained. We kept the hold, since this failure is loud and the old one left elements running.
+
+**Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).

@@ -1,7 +1,9 @@
 """Backups hold their files and output, on real peers whose disks and store are then destroyed."""
 
+import contextlib
 import json
 import os
+import random
 import shutil
 import socket
 import subprocess
@@ -16,6 +18,17 @@ from allot import AllotError, Client, TaskRequest
 from tests.local_pool import LAUNCHER
 
 PRINTED = "".join(f"{n}\n" for n in range(1, 300_001))
+
+
+def free_addresses(count: int) -> list[str]:
+    """Below the ephemeral ports, which any connection could take before a peer has started."""
+    found: list[str] = []
+    for port in random.sample(range(10_000, 20_000), 1_000):
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            found.append(f"127.0.0.1:{port}")
+        if len(found) == count:
+            break
+    return found
 
 
 class BackupFilesTest(unittest.TestCase):
@@ -50,10 +63,7 @@ class BackupFilesTest(unittest.TestCase):
         return done
 
     def start(self, *options: str, store: bool = True) -> None:
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(6)]
-        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in listeners]
-        for each in listeners:
-            each.close()
+        addresses = free_addresses(6)
         self.store.mkdir()
         for n in range(3):
             command = [str(LAUNCHER), "peer", "--key", "key", "--data", f"data/{n}", "--slots", "2"]

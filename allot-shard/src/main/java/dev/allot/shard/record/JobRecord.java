@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * record alone says whether the job is whole. The shards' tallies say how its tasks have ended.
  */
 public final class JobRecord {
-  /** Its row is written often. Any further image is found through its tasks. */
-  private static final int MOST_IMAGES = 16;
+  /** Its row is written often. */
+  static final int MOST_IMAGES = 16;
 
   static final String GAINED_A_LANE =
       "which has gained a lane since; rerun this task to wait for all of it";

@@ -259,6 +259,17 @@ public final class Registry {
           "spare_ids: job '%s' began with %d, and cannot get more; use another name"
               .formatted(name, record.spareIds));
     }
+    Map<String, String> fixed = record == null ? null : record.imagesOrNull();
+    if (state.level >= 7
+        && opening.images() != null
+        && Sets.union(opening.images().keySet(), fixed == null ? Set.<String>of() : fixed.keySet())
+                .size()
+            > JobRecord.MOST_IMAGES) {
+      return new ApiError(
+          ApiError.Code.CONFLICT,
+          "image: job '%s' can hold only %d tags to their digests; name the other images by digest"
+              .formatted(name, JobRecord.MOST_IMAGES));
+    }
     Set<String> open = new HashSet<>(record == null ? List.of() : record.openParts());
     opening.parts().stream()
         .filter(part -> !Boolean.TRUE.equals(part.last()))

@@ -18,6 +18,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
+import dev.allot.spec.ImagePin;
 import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -302,6 +303,25 @@ class SealStoriesTest {
         stage.submit(List.of(FOLLOWER.toBuilder().after(List.of("id:" + id)).build())).getFirst();
     stage.world.runForMs(5_000);
     assertThat(stage.task(follower).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
+  void aTagThatTheRecordCannotHoldIsRefused() {
+    List<TaskRequest> tasks = new ArrayList<>();
+    for (int i = 1; i <= 17; i++) {
+      var pin = new ImagePin("hub.test/app:v" + i, "sha256:" + "1".repeat(64));
+      tasks.add(
+          pin.addTo(
+              TaskRequest.builder("a")
+                  .job("j")
+                  .key("k" + i)
+                  .command(List.of("true"))
+                  .hold(true)
+                  .build()));
+    }
+    stage.submit(tasks.subList(0, 16));
+
+    assertIsShutOut(tasks.getLast(), "name the other images by digest");
   }
 
   private void assertIsShutOut(TaskRequest task, String words) {
