@@ -115,12 +115,23 @@ class FilesTest(PoolTestCase):
         self.files.get_job("mend", self.here)
         self.assertIn("mend.rerun-1", (self.here / "1/out").read_text())
 
-        self.shell("echo late > out; false", collect=["out"], job="mend", key="mend:2")
-        self.files.get_job("mend", self.here / "python")
+    def test_a_job_that_its_rerun_did_not_mend_still_gives_its_files(self) -> None:
+        scripts = (
+            "echo $ALLOT_TASK_KEY > out; test $ALLOT_TASK_KEY != half:1",
+            "echo late >out; false",
+        )
+        self.client.submit(
+            TaskRequest("batch", script=script, collect=["out"], job="half", key=f"half:{n}")
+            for n, script in enumerate(scripts, 1)
+        )
+        self.client.wait_for_job("batch", "half")
+        self.client.rerun_job("batch", "half")
+        self.client.wait_for_job("batch", "half")
+        self.files.get_job("half", self.here / "python")
         with self.assertRaisesRegex(AssertionError, "has not succeeded"):
-            self.cli("job get mend java")
+            self.cli("job get half java")
         for client in "python", "java":
-            self.assertIn("mend.rerun-1", (self.here / client / "1/out").read_text())
+            self.assertIn("half.rerun-1", (self.here / client / "1/out").read_text())
             self.assertEqual((self.here / client / "2/out").read_text(), "late\n")
 
     def test_a_task_whose_files_cannot_be_stored_fails(self) -> None:

@@ -43,12 +43,12 @@ class ImageTagsTest(PoolTestCase):
         for_peers = ("--", "--insecure-registry", cls.registry) if founds else ()
         return super().allot(*arguments, *for_peers)
 
-    def test_a_job_has_one_image_in_all_its_lanes(self) -> None:
+    def test_a_job_has_one_image_though_its_tag_moves(self) -> None:
         manifest = self.served / "v2/app/manifests/v1"
         manifest.parent.mkdir(parents=True)
         options = f"--job=spread --hold --image={self.registry}/app:v1".split()
         lines = self.served / "tasks.jsonl"
-        for lanes in "a", "ab":
+        for lanes in "a", "aa":
             manifest.write_text(json.dumps({"schemaVersion": 2, "annotations": {"build": lanes}}))
             tasks = [json.dumps({"lane": lane, "command": ["true"]}) for lane in lanes]
             lines.write_text("\n".join(tasks))

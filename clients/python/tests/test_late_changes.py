@@ -4,6 +4,7 @@ from contextlib import suppress
 from unittest import mock
 
 from allot import AllotError, TaskRequest
+from allot._transport import Request
 from tests.local_pool import PoolTestCase
 
 
@@ -14,10 +15,16 @@ class LateChangesTest(PoolTestCase):
         client, transport = self.client, self.client._transport
         task = TaskRequest("a", sleep_ms=1, job="j", needs=["absent"])
         client.submit([task])
-        with mock.patch.object(transport, "send", wraps=transport.send) as sent:
+        original, harmless = transport.send, Request("GET", "/v1/jobs")
+        with mock.patch.object(transport, "send", wraps=original) as sent:
             client.release_job("a", "j")
             client.set_job("a", "j", priority=1)
+            # A cancel that had arrived would have closed the job, so this one is only kept.
+            sent.side_effect = lambda request: (
+                original(request) if request.method == "GET" else original(harmless)
+            )
             client.cancel_job("a", "j")
+            sent.side_effect = None
             client.close_job("a", "j")
         client.hold_job("a", "j")
         client.set_job("a", "j", priority=2)
@@ -29,4 +36,4 @@ class LateChangesTest(PoolTestCase):
                 transport.send(*call.args)
 
         [job] = client.jobs("a", "j")
-        self.assertEqual((job.held, job.priority, list(job.open_parts)), (1, 2, ["rest"]))
+        self.assertEqual((job.held, job.priority, list(job.open_parts)), (2, 2, ["rest"]))
