@@ -4,7 +4,7 @@ from contextlib import suppress
 from unittest import mock
 
 from allot import AllotError, TaskRequest
-from allot._transport import Request
+from allot._peer import Request
 from tests.local_pool import PoolTestCase
 
 
