@@ -219,8 +219,9 @@ class _Idle:
 
 
 def _close_all(idle: deque[_Idle]) -> None:
-    for each in idle:
-        each.connection.close()
+    # At exit a request may still follow, and must find no closed connection.
+    while idle:
+        idle.pop().connection.close()
 
 
 def _read(response: http.client.HTTPResponse, peer: SplitResult) -> Reply:
