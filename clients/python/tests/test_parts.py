@@ -79,13 +79,6 @@ class PartsTest(unittest.TestCase):
         self.client.submit([replace(LARGE, job=a, key=a, after=[b]) for a, b in ("jk", "kj")])
         self.assertEqual(self.keys_sent(), ["j", "k"])
 
-    @unittest.expectedFailure
-    def test_a_follower_waits_for_what_its_generator_gives_later(self) -> None:
-        """callers-16: a generator's later tasks are not known yet."""
-        others = [replace(LARGE, job=None)] * 3
-        self.client.submit(iter([replace(LARGE, job=None, after=["j"]), *others, LARGE]))
-        self.assertEqual(self.open_after_each_request()[0], ["a/j"])
-
     def test_a_generators_jobs_are_open_until_it_ends(self) -> None:
         tasks = [replace(LARGE, job="early"), LARGE, replace(LARGE, lane="b")]
         self.client.submit(iter(tasks))

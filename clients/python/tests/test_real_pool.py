@@ -38,16 +38,26 @@ class RealPoolTest(PoolTestCase):
 
     def test_a_job_ends_though_a_full_lane_refuses_tasks_that_have_no_keys(self) -> None:
         client = Client(self.urls, self.token, patience_s=1)
-        blockers = client.submit([TaskRequest("narrow", sleep_ms=1, job="full", hold=True)] * 2)
-        tasks = [TaskRequest("narrow", sleep_ms=1, job="keyless", stdin="x" * 250_000)] * 5
-        self.assertEqual({each.status for each in client.submit(tasks)}, {"refused"})
+        blockers = self.client.submit(
+            [TaskRequest("narrow", sleep_ms=1, job="full", hold=True)] * 2
+        )
+        task = TaskRequest("narrow", sleep_ms=1, job="keyless", stdin="x" * 250_000)
+        left = client.submit([task] * 5)
+        self.assertFalse(any(each.stored for each in left))
         for blocker in blockers:
-            client.cancel(blocker.id or "")
-        while tasks:
-            tasks = [t for t, each in zip(tasks, client.submit(tasks), strict=True) if each.error]
+            self.client.cancel(blocker.id or "")
+        while left:
+            # One that may be stored must keep its key.
+            keys = [each.key if each.status == "unknown" else None for each in left]
+            sent = client.submit([replace(task, key=key) for key in keys])
+            left = [
+                before if key else each
+                for before, key, each in zip(left, keys, sent, strict=True)
+                if not each.stored
+            ]
 
         deadline = time.monotonic() + 20
-        while (job := client.jobs("narrow", "keyless")[0]).state != "succeeded":
+        while (job := self.client.jobs("narrow", "keyless")[0]).state != "succeeded":
             self.assertLess(time.monotonic(), deadline, job)
             time.sleep(0.1)
         self.assertEqual(job.succeeded, 5)
@@ -201,9 +211,28 @@ class RealPoolTest(PoolTestCase):
         sent = self.client.submit([changed, *filler, test, link])
         self.assertEqual([each.status for each in sent[-3:]], ["accepted", "refused", "refused"])
 
-    def test_a_task_that_is_sent_again_joins_its_job_in_other_lanes(self) -> None:
+    def test_what_a_generator_gives_a_job_behind_its_follower_is_refused(self) -> None:
+        early = TaskRequest("batch", sleep_ms=1, job="passed")
+        self.client.submit([early])
+        follower = TaskRequest("batch", sleep_ms=1, after=["passed"])
+        filler = [TaskRequest("batch", sleep_ms=1, stdin="x" * 250_000)] * 9
+        *others, late = self.client.submit(iter([follower, *filler, early]))
+        self.assertEqual({each.status for each in others}, {"accepted"})
+        assert late.error is not None
+        self.assertEqual((late.status, late.error.code), ("refused", "conflict"))
+        self.assertIn("is sealed", late.error.message)
+        [job] = self.client.wait_for_job("batch", "passed")
+        self.assertEqual((job.state, job.succeeded), ("succeeded", 1))
+
+    def test_a_job_in_two_lanes_is_refused_before_any_request_stores_a_task(self) -> None:
+        tasks = [TaskRequest("batch", sleep_ms=1, job="split", stdin="x" * 250_000)] * 9
+        with self.assertRaisesRegex(AllotError, "a job has one lane"):
+            self.client.submit([*tasks, replace(tasks[0], lane="wide")])
+        self.assertEqual(self.client.jobs("batch", "split"), [])
+
+    def test_a_task_in_conflict_joins_its_job_under_another_key(self) -> None:
         self.client.submit([TaskRequest("wide", sleep_ms=1, key="used")])
-        parts = [TaskRequest(lane, sleep_ms=1, job="two", key="used") for lane in ("batch", "wide")]
+        parts = [TaskRequest("wide", sleep_ms=1, job="two", key=key) for key in ("unused", "used")]
         self.client.submit(parts)
         [link] = self.client.submit([TaskRequest("batch", sleep_ms=1, after=["two"])])
         assert link.id is not None
