@@ -2,6 +2,7 @@ package dev.allot.exec.cell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
@@ -20,9 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class OutputRelays {
   private static final String FAILURE = "allot could not write all of its output to ";
   private static final int CLONE_PARENT = 0x8000;
+  private static final int F_SETFL = 4;
+  private static final int SEEK_CUR = 1;
+  private static final int POLLIN = 1;
 
-  /** All that a pipe holds, so that a line stays whole in a file to which other tasks append. */
+  /** All that a pipe holds, and the longest write that stays whole beside other tasks' writes. */
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** A pipe in packet mode cuts each write into pages, so a shorter packet ends one. */
+  private static final int PAGE_BYTES = 4 << 10;
+
+  /** How long the rest of a write is awaited, which may have ended with a whole page. */
+  private static final int PATIENCE_SECONDS = 1;
 
   /** The peer's pipe for a stream that goes to a file. It is idle, so it can carry a failure. */
   private static final int TO_PEER = CallList.CONNECTION;
@@ -30,6 +40,7 @@ final class OutputRelays {
   private final CallList list;
   private final BiConsumer<CallList.Call, String> needed;
   private final boolean hasStdout;
+  private final boolean appends;
   private final int buffer;
   private final List<CallList.Call> forks = new ArrayList<>();
 
@@ -38,7 +49,8 @@ final class OutputRelays {
     this.list = list;
     this.needed = needed;
     hasStdout = process.stdout() != null;
-    buffer = list.words(new long[BUFFER_BYTES / Long.BYTES]);
+    appends = process.appends();
+    buffer = list.words(new long[(appends ? 2 : 1) * BUFFER_BYTES / Long.BYTES]);
     list.call(Syscall.DUP3, hasStdout ? 1 : 2, TO_PEER, Linux.O_CLOEXEC).require("dup3");
   }
 
@@ -51,6 +63,9 @@ final class OutputRelays {
     int writing = reading + Integer.BYTES;
     String purpose = "start the process that writes " + file;
     needed.accept(list.call(Syscall.PIPE2, reading, Linux.O_CLOEXEC), purpose);
+    if (appends) {
+      list.call(Syscall.FCNTL, 0, F_SETFL, Architecture.HOST.direct()).argumentFrom(0, writing);
+    }
     // As a child of the command, it would hang one that waits for all its children.
     forks.add(list.call(Syscall.CLONE, CLONE_PARENT | Linux.SIGCHLD).ifEqual(relay));
     needed.accept(forks.getLast(), purpose);
@@ -71,18 +86,18 @@ final class OutputRelays {
 
   /** All signals are still blocked, so only a full disk or the like cuts a write short. */
   private void addCopy(int stream, String file) {
-    CallList.Label more = new CallList.Label();
     CallList.Label ended = new CallList.Label();
     CallList.Label failed = new CallList.Label();
     CallList.Label exit = new CallList.Label();
-    list.mark(more);
-    CallList.Call read =
-        list.call(Syscall.READ, 0, buffer, BUFFER_BYTES).ifLess(failed).ifEqual(ended);
-    list.call(Syscall.WRITE, stream, buffer)
-        .argumentFrom(2, read.result())
-        .comparedWith(read.result())
-        .ifLess(failed)
-        .ifEqual(more);
+    if (appends) {
+      copyWholeWrites(stream, failed);
+    } else {
+      CallList.Label more = new CallList.Label();
+      list.mark(more);
+      CallList.Call read =
+          list.call(Syscall.READ, 0, buffer, BUFFER_BYTES).ifLess(failed).ifEqual(ended);
+      transfer(Syscall.WRITE, list.words(stream), read, failed).ifEqual(more);
+    }
     list.mark(ended);
     // NFS may tell of a failed write only now.
     list.call(Syscall.CLOSE, stream).ifEqual(exit);
@@ -91,6 +106,68 @@ final class OutputRelays {
     list.call(Syscall.WRITE, TO_PEER, list.text(line), line.getBytes(UTF_8).length);
     list.mark(exit);
     list.call(Syscall.EXIT_GROUP, 0);
+  }
+
+  /**
+   * A full pipe parts a write, and another task's line could then come between the parts. So they
+   * are joined first, in a memory file, as a proxy cannot add.
+   */
+  private void copyWholeWrites(int stream, CallList.Label failed) {
+    CallList.Label more = new CallList.Label();
+    CallList.Label last = new CallList.Label();
+    CallList.Label whole = new CallList.Label();
+    CallList.Label ended = new CallList.Label();
+    int joined = list.call(Syscall.MEMFD_CREATE, list.text("")).ifLess(failed).result();
+    // A poll uses up its timeout, which is therefore read afresh from a file.
+    int patience = list.call(Syscall.MEMFD_CREATE, list.text("")).ifLess(failed).result();
+    int timeout = list.words(PATIENCE_SECONDS, 0);
+    list.call(Syscall.WRITE, 0, timeout, 2 * Long.BYTES).argumentFrom(0, patience).ifLess(failed);
+
+    list.mark(more);
+    CallList.Call read =
+        list.call(Syscall.READ, 0, buffer, BUFFER_BYTES)
+            .comparedWith(list.words(PAGE_BYTES))
+            .ifLess(last);
+    transfer(Syscall.WRITE, joined, read, failed);
+    list.call(Syscall.LSEEK, 0, 0, SEEK_CUR)
+        .argumentFrom(0, joined)
+        .comparedWith(list.words(BUFFER_BYTES))
+        .ifEqual(whole)
+        .ifGreater(whole);
+    list.call(Syscall.PREAD64, 0, timeout, 2 * Long.BYTES).argumentFrom(0, patience);
+    list.call(Syscall.PPOLL, list.integers(0, POLLIN), 1, timeout)
+        .ifLess(whole)
+        .ifEqual(whole)
+        .ifGreater(more);
+
+    list.mark(last);
+    list.call(Syscall.LSEEK)
+        .argumentFrom(0, patience)
+        .argumentFrom(1, read.result())
+        .ifLess(failed)
+        .ifEqual(ended);
+    transfer(Syscall.WRITE, joined, read, failed);
+    list.mark(whole);
+    passOn(joined, stream, failed);
+    list.call(Syscall.LSEEK).argumentFrom(0, joined).then(more);
+    list.mark(ended);
+    passOn(joined, stream, failed);
+  }
+
+  private void passOn(int joined, int stream, CallList.Label failed) {
+    CallList.Call size = list.call(Syscall.LSEEK, 0, 0, SEEK_CUR).argumentFrom(0, joined);
+    transfer(Syscall.PREAD64, joined, size, failed);
+    transfer(Syscall.WRITE, list.words(stream), size, failed);
+  }
+
+  /** Moves as many bytes as {@code size} gave. The descriptor is given by its address. */
+  private CallList.Call transfer(
+      Syscall call, int descriptor, CallList.Call size, CallList.Label failed) {
+    return list.call(call, 0, buffer)
+        .argumentFrom(0, descriptor)
+        .argumentFrom(2, size.result())
+        .comparedWith(size.result())
+        .ifLess(failed);
   }
 
   /** As the cell knows them. */

@@ -4,8 +4,8 @@ import java.io.IOException;
 
 /** The kinds of processor whose system calls are known here. Both are little-endian. */
 public enum Architecture {
-  X86_64(62, 0x20000),
-  ARM64(183, 0x8000);
+  X86_64(62, 0x20000, 0x4000),
+  ARM64(183, 0x8000, 0x10000);
 
   private static final int AUDIT_64_BIT_LITTLE_ENDIAN = 0xC0000000;
   private static final String NAME = System.getProperty("os.arch");
@@ -15,10 +15,12 @@ public enum Architecture {
 
   final short elfMachine;
   private final int noFollow;
+  private final int direct;
 
-  Architecture(int elfMachine, int noFollow) {
+  Architecture(int elfMachine, int noFollow, int direct) {
     this.elfMachine = (short) elfMachine;
     this.noFollow = noFollow;
+    this.direct = direct;
   }
 
   public static void requireSupported() throws IOException {
@@ -31,6 +33,11 @@ public enum Architecture {
   /** The flag {@code O_NOFOLLOW}. */
   public int noFollow() {
     return noFollow;
+  }
+
+  /** The flag {@code O_DIRECT}. */
+  public int direct() {
+    return direct;
   }
 
   /** How seccomp names the calling convention. */

@@ -87,6 +87,35 @@ class OutputFilesTest extends RunnerCase {
   }
 
   @Test
+  void withAppendALongLineIsNotPartedByAnotherWriters() throws IOException {
+    String script =
+        """
+        if (my $other = fork) { syswrite STDOUT, "x" x 50000 . "\\n" for 1 .. 400; kill 9, $other; wait; exit }
+        open my $file, ">>", "out";
+        while (1) { syswrite $file, "y\\n"; select undef, undef, undef, 0.0001 }
+        """;
+    task.append(true).command(List.of("perl", "-e", script));
+
+    assertEnded(run(1), 0, "");
+
+    assertThat(Files.readAllLines(shared.resolve("out")))
+        .filteredOn(line -> !line.equals("y"))
+        .map(String::length)
+        .containsOnly(50_000)
+        .hasSize(400);
+  }
+
+  @Test
+  void withAppendWholePagesReachTheFileWhileTheTaskRunsAndAtItsEnd() {
+    String page = "head -c 4096 /dev/zero";
+    String script = page + "; until [ -s out ]; do sleep 0.1; done; head -c 1048576 /dev/zero; " + page;
+    task.append(true).command(TestRunner.shell("a", script).command());
+
+    assertEnded(run(1), 0, "");
+    assertThat(shared.resolve("out")).hasSize(1_048_576 + 2 * 4_096);
+  }
+
+  @Test
   void aCommandThatWaitsForAllItsChildrenEnds() {
     task.command(List.of("perl", "-e", "1 while wait > 0; print 'done'"));
 
@@ -105,8 +134,10 @@ class OutputFilesTest extends RunnerCase {
     assertThat(shared.resolve("out")).hasContent("last");
   }
 
-  @Test
-  void aTaskWhoseOutputDoesNotFitOnItsDiskFailsThoughItSawNoError() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskWhoseOutputDoesNotFitOnItsDiskFailsThoughItSawNoError(boolean append) throws IOException {
+    task.append(append);
     assumeTrue(onHost("mount -t tmpfs -o size=4k,mode=777 tiny $1", shared).isEmpty(), "no mounts");
     try {
       task.command(TestRunner.shell("a", "head -c 8000 /dev/zero; true").command());
