@@ -148,6 +148,41 @@ class FairnessTest {
     assertThat(scene.report().idleSlotSeconds().gathering()).isCloseTo(3000, within(10.0));
   }
 
+  /** The first lane owes for 400 s of the whole pool. Then each of three lanes is due one peer. */
+  @ParameterizedTest
+  @CsvSource({"0, 1111, 2222, false, false", "0, 1111, 2, true, false", "0, 1, 2, true, true", "01, '', 2, true, true"})
+  void aDebtorIsCaughtIfItGathersForEverOrOnTwoPeersOrWhileItIsATaskAhead(
+      String wide, String second, String third, boolean off, boolean idle) {
+    Scene scene = new Scene("'never_suspended': ['l0']", "'slots': 4", "", "").backlog(0, 0, END);
+    scene.backlog(1, 10, END).backlog(2, 10, END).run(0, "012", 0, 400);
+    scene.runs(0, wide, 400, END, 10).runs(1, second, 400, END, 10).run(2, third, 400, END);
+
+    assertThat(scene.broken().contains(IDLE)).isEqualTo(idle);
+    assertThat(scene.broken().contains(OFF)).isEqualTo(off);
+  }
+
+  @Test
+  void aPeerThatHasGatheredEnoughForADebtorExcusesNoMore() {
+    Scene scene = new Scene("'never_suspended': ['l0']", "'slots': 4", "", "").backlog(0, 0, END);
+    scene.backlog(1, 10, END).backlog(2, 10, END).run(0, "012", 0, 400);
+    scene.runs(0, "0", 400, END, 10).runs(1, "11", 400, END, 10).runs(2, "11", 400, END, 10);
+
+    assertThat(scene.broken()).containsExactly(OFF, IDLE);
+  }
+
+  /** One slot of the lane's six has all its progress, and finishes only after the window. */
+  @Test
+  void aLaneThatFinishesASixthTooLittleIsCaught() {
+    String busy = "'arrival': {'outstanding': 20}";
+    Scene scene = new Scene("", busy, busy).backlog(0, 0, END).backlog(1, 0, END);
+    scene.runs(0, HALF, 0, END, 10).runs(1, "00112", 0, END, 10).run(1, "2", 0, END);
+
+    assertThat(scene.broken())
+        .singleElement()
+        .asString()
+        .endsWith("crediting tasks as they finish");
+  }
+
   @Test
   void permitsMayGatherForAWideTask() {
     Scene scene = new Scene("'caps': {'l0': 4}", "", "").backlog(0, 0, END).run(0, "0", 0, END);
