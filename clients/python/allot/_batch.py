@@ -307,9 +307,11 @@ class _Batch:
 
         A key that this client made up, and that nothing can have stored, is therefore replaced.
         Once its job lacks the task, the new key names the old, or it could fill another's gap too.
+        An item of a limited job keeps its key, as it would stand behind later ones elsewhere.
         """
         given = self._bodies[index].given
-        if given.key is None and self.outcomes[index].status == "refused":
+        in_order = given.max_running is not None and given.position is not None
+        if given.key is None and not in_order and self.outcomes[index].status == "refused":
             key = None
             if given.job in begun_jobs:
                 key = self._bodies[index].key.partition(_AGAIN)[0] + _AGAIN + secrets.token_hex(4)

@@ -84,6 +84,12 @@ class ResendingTest(unittest.TestCase):
         self.assertRegex(f"{second} {third} ", f"^({first}-again-[0-9a-f]{{8}} ){{2}}$")
         self.assertNotEqual(second, third)
 
+    def test_an_item_of_a_limited_job_keeps_its_key_and_so_its_place(self) -> None:
+        client = Client(self.serve("refused", "duplicate"), "token")
+        client.submit([TaskRequest("batch", sleep_ms=1, job="j", max_running=1, position=1)])
+        [first, second] = self.keys
+        self.assertEqual(first, second)
+
     def test_a_peer_that_says_that_it_is_slow_gets_no_second_call(self) -> None:
         slow_calls: list[bool] = []
 

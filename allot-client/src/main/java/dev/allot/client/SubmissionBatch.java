@@ -260,11 +260,15 @@ final class SubmissionBatch {
   /**
    * A key picks one of the lane's shards, and that one may be out of reach for long. A key that
    * this client made up, and that nothing can have stored, is therefore replaced. Once its job
-   * lacks the task, the new key names the old, or it could fill another sender's gap too.
+   * lacks the task, the new key names the old, or it could fill another sender's gap too. An item
+   * of a limited job keeps its key, as it would stand behind later ones on another shard.
    */
   private void redrawKeyIfRefused(int index, Set<String> begunJobs) {
     TaskRequest task = given.get(index);
-    if (task.key() == null && outcomes.get(index).status() == Submission.Status.REFUSED) {
+    boolean inOrder = task.maxRunning() != null && task.position() != null;
+    if (task.key() == null
+        && !inOrder
+        && outcomes.get(index).status() == Submission.Status.REFUSED) {
       String first = requireNonNull(tasks.get(index).key()).replaceFirst(AGAIN + ".*", "");
       tasks.set(
           index,

@@ -78,6 +78,14 @@ class AllotClientTest {
   }
 
   @Test
+  void anItemOfALimitedJobKeepsItsKeyAndSoItsPlace() throws IOException {
+    TaskRequest item = UNKEYED.toBuilder().job("j").maxRunning(1).position(1L).build();
+    try (var peer = new ScriptedPeer(all(REFUSED), all(ACCEPTED))) {
+      assertThat(patient(peer).submit(item).key()).isEqualTo(peer.keys().getFirst().getFirst());
+    }
+  }
+
+  @Test
   void aTaskThatFollowsAConflictIsNotResent() throws IOException {
     var refusal = new Submission(null, "k", REFUSED, new ApiError(ApiError.Code.CONFLICT, "taken"));
     try (var peer =

@@ -108,7 +108,8 @@ class OutputFilesTest extends RunnerCase {
   @Test
   void withAppendWholePagesReachTheFileWhileTheTaskRunsAndAtItsEnd() {
     String page = "head -c 4096 /dev/zero";
-    String script = page + "; until [ -s out ]; do sleep 0.1; done; head -c 1048576 /dev/zero; " + page;
+    String script =
+        page + "; until [ -s out ]; do sleep 0.1; done; head -c 1048576 /dev/zero; " + page;
     task.append(true).command(TestRunner.shell("a", script).command());
 
     assertEnded(run(1), 0, "");
@@ -136,7 +137,8 @@ class OutputFilesTest extends RunnerCase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aTaskWhoseOutputDoesNotFitOnItsDiskFailsThoughItSawNoError(boolean append) throws IOException {
+  void aTaskWhoseOutputDoesNotFitOnItsDiskFailsThoughItSawNoError(boolean append)
+      throws IOException {
     task.append(append);
     assumeTrue(onHost("mount -t tmpfs -o size=4k,mode=777 tiny $1", shared).isEmpty(), "no mounts");
     try {

@@ -43,6 +43,7 @@ import dev.allot.task.TaskRules;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
@@ -63,6 +64,12 @@ public final class Rerunner {
   static final long WORK_MS = 5_000;
   private static final Set<Task.State> UNSUCCESSFUL =
       Set.of(Task.State.FAILED, Task.State.CANCELLED, Task.State.LOST);
+
+  /** As many as fill one request. */
+  private static final int PAGES_IN_ORDER = TaskRules.MAX_TASKS_PER_CALL / TaskQuery.MAX_LIMIT;
+
+  private static final Comparator<Task> BY_ITEM =
+      Comparator.comparingLong(task -> requireNonNullElse(task.item(), Long.MAX_VALUE));
 
   private final Loop loop;
   private final Sealer sealer;
@@ -173,6 +180,10 @@ public final class Rerunner {
         .timeLimitMs(request.timeLimitMs() != null ? request.timeLimitMs() : task.timeLimitMs());
   }
 
+  private static boolean startsInOrder(Task task) {
+    return task.item() != null && task.request() != null && task.request().maxRunning() != null;
+  }
+
   private static String reasonOf(Task task) {
     return requireNonNullElse(requireNonNull(task.result()).reason(), "");
   }
@@ -268,13 +279,28 @@ public final class Rerunner {
     }
 
     private void read(Cursor at) {
+      read(at, at.listing(), List.of(), 1);
+    }
+
+    /** Results are listed newest first, so a limited job's must be read together, and sorted. */
+    private void read(Cursor at, @Nullable String listing, List<Task> earlier, int pages) {
+      Consumer<TaskPage> onPage =
+          page -> {
+            List<Task> tasks = Stream.concat(earlier.stream(), page.tasks().stream()).toList();
+            if (tasks.stream().noneMatch(Rerunner::startsInOrder)) {
+              sift(at, page);
+            } else if (page.next() != null
+                && page.unreachableShards() == null
+                && pages < PAGES_IN_ORDER) {
+              read(at, page.next(), tasks, pages + 1);
+            } else {
+              List<Task> sorted = tasks.stream().sorted(BY_ITEM).toList();
+              sift(at, new TaskPage(sorted, page.next(), page.unreachableShards()));
+            }
+          };
       TaskQuery query = TaskQuery.ALL.inLane(request.lane()).ofJob(request.job()).inStates(states);
       try {
-        lister.list(
-            query,
-            at.listing(),
-            TaskQuery.MAX_LIMIT,
-            Reply.of(page -> sift(at, page), reply::fail));
+        lister.list(query, listing, TaskQuery.MAX_LIMIT, Reply.of(onPage, reply::fail));
       } catch (ApiException e) {
         reply.fail(e.error());
       }
@@ -348,7 +374,7 @@ public final class Rerunner {
         List<Task> chosen,
         Consumer<List<Task>> then) {
       if (!sources.hasNext()) {
-        then.accept(chosen.stream().distinct().toList());
+        then.accept(tasks.stream().filter(Set.copyOf(chosen)::contains).toList());
         return;
       }
       Map.Entry<String, JobRef> source = sources.next();

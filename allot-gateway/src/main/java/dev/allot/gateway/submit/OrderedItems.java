@@ -17,14 +17,22 @@ final class OrderedItems {
   }
 
   private final Map<Name, SentTogether> byJob = new HashMap<>();
+  private boolean any;
 
   void add(TaskSpec task, long origin) {
     if (SentTogether.itemInOrder(task) != null) {
-      byJob.merge(
-          new Name(task),
-          new SentTogether(origin, 1),
-          (before, _) -> new SentTogether(before.id(), before.tasks() + 1));
+      SentTogether all =
+          byJob.merge(
+              new Name(task),
+              new SentTogether(origin, 1),
+              (before, _) -> new SentTogether(before.id(), before.tasks() + 1));
+      any |= all.tasks() > 1;
     }
+  }
+
+  /** Whether some job has several, whose order must be kept. */
+  boolean any() {
+    return any;
   }
 
   NewTask mark(NewTask task) {

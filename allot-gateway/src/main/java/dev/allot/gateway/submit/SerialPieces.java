@@ -34,7 +34,9 @@ final class SerialPieces<P> {
     }
   }
 
-  /** Takes the end of the piece that was on its way, with the error of any task that it left out. */
+  /**
+   * Takes the end of the piece that was on its way, with the error of any task that it left out.
+   */
   void answered(int shard, @Nullable ApiError error) {
     if (error != null) {
       failures.put(shard, error);

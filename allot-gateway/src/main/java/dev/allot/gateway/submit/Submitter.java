@@ -52,6 +52,12 @@ public final class Submitter {
 
   private static final int KEYS_PER_SEARCH = 1_000;
 
+  private static final Set<ApiError.Code> PASSING =
+      Set.of(ApiError.Code.UNAVAILABLE, ApiError.Code.LANE_FULL);
+
+  private static final ApiError SPREAD_MEANWHILE =
+      new ApiError(ApiError.Code.UNAVAILABLE, "the lane has just gained shards; send it again");
+
   private final Context context;
   private final Router router;
   private final RpcClient rpc;
@@ -104,6 +110,10 @@ public final class Submitter {
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
     private final OrderedItems inOrder = new OrderedItems();
+    private final SerialPieces<Piece> serial =
+        new SerialPieces<>(
+            this::call,
+            (piece, error) -> fail(piece.items, Submission.Status.REFUSED, error, false));
     private final long firstOrigin = context.random().nextLong();
 
     private LaneTree lanes = router.view().poolConfig().lanes();
@@ -291,7 +301,6 @@ public final class Submitter {
       answers[place] = new Submission(null, items[place].key(), Submission.Status.REFUSED, error);
     }
 
-    /** A piece does not wait for the one before, or each would take a commit of its own. */
     private void send(List<Integer> places, int from) {
       int next = from;
       int refused = 0;
@@ -310,7 +319,7 @@ public final class Submitter {
         int rest = next;
         context.loop().afterMicros(0, () -> send(places, rest));
       } else {
-        pieces.forEach(this::call);
+        pieces.forEach(this::dispatch);
         search(lanes, toSearchFor);
         pieces.clear();
         toSearchFor.clear();
@@ -328,7 +337,8 @@ public final class Submitter {
         add(pieces, lane.shardOf(item.key()), item);
       } else {
         toSearchFor.add(item);
-        if (toSearchFor.size() == KEYS_PER_SEARCH) {
+        // Several searches could end in any order.
+        if (toSearchFor.size() == KEYS_PER_SEARCH && !inOrder.any()) {
           search(lanes, List.copyOf(toSearchFor));
           toSearchFor.clear();
         }
@@ -353,7 +363,7 @@ public final class Submitter {
       piece.cost += item.cost() + jobs().costOfWaits(item.index());
       if (piece.cost >= COST_PER_PIECE) {
         unsent.remove(shard);
-        call(shard, piece);
+        dispatch(shard, piece);
       }
     }
 
@@ -368,7 +378,7 @@ public final class Submitter {
               byShard -> {
                 Map<Integer, Piece> unsent = new LinkedHashMap<>();
                 byShard.forEach((shard, item) -> add(unsent, shard, item));
-                unsent.forEach(this::call);
+                unsent.forEach(this::dispatch);
               },
               (List<Item> lost, ApiError error) ->
                   fail(lost, Submission.Status.REFUSED, error, false))
@@ -386,6 +396,15 @@ public final class Submitter {
                       view.poolConfig().lanes(),
                       () -> search(view.poolConfig().lanes(), moved),
                       refuse));
+    }
+
+    /** Only for the sake of order does a piece wait, as each then takes a commit of its own. */
+    private void dispatch(int shard, Piece piece) {
+      if (inOrder.any()) {
+        serial.add(shard, piece);
+      } else {
+        call(shard, piece);
+      }
     }
 
     private void call(int shard, Piece piece) {
@@ -408,6 +427,11 @@ public final class Submitter {
                 answers[item.index()] = answer(shard, item, sent.get(i), admitted, jobId);
               }
             }
+            if (inOrder.any()) {
+              moved.forEach(item -> refuse(item.index(), SPREAD_MEANWHILE));
+              moved.clear();
+              serial.answered(shard, passingErrorOf(items));
+            }
             answered(items.size() - moved.size(), false);
             if (!moved.isEmpty()) {
               sendAgain(moved);
@@ -416,8 +440,20 @@ public final class Submitter {
           failure -> {
             Submission.Status status =
                 failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
+            if (inOrder.any()) {
+              serial.answered(shard, failure.toError());
+            }
             fail(items, status, failure.toError(), failure.overloaded());
           });
+    }
+
+    /** Why one of these is not stored yet, or null if none is worth sending again. */
+    private @Nullable ApiError passingErrorOf(List<Item> items) {
+      return items.stream()
+          .map(item -> answers[item.index()].error())
+          .filter(error -> error != null && PASSING.contains(error.code()))
+          .findFirst()
+          .orElse(null);
     }
 
     private void fail(

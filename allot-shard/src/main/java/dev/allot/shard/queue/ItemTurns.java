@@ -100,6 +100,12 @@ final class ItemTurns {
   /** A queue cannot reorder, so an item that came after a higher one shares that one's place. */
   private boolean list(TaskQueue queue, boolean open, int limit, List<Listed> all) {
     long unclaimed = queue.waiting() - queue.returned.size() - queue.pausing.size();
+    if (!open && !queue.cancelling && unclaimed < queue.waiting()) {
+      // Its retries have given up their permits, and other shards may hear of a release sooner.
+      Turn again =
+          new Turn(AGAIN.priority(), AGAIN.item(), kindOf(queue.key()), Turn.State.KEPT_BACK);
+      all.add(new Listed(again, null));
+    }
     if (unclaimed == 0 || queue.cancelling) {
       return true;
     }

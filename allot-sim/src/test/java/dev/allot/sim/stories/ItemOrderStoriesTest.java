@@ -6,15 +6,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
+import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -124,6 +129,81 @@ class ItemOrderStoriesTest {
 
     assertThat(stage.jobs("j")).map(Job::succeeded).containsExactly(200L);
     assertThat(started()).isSorted();
+  }
+
+  @ParameterizedTest
+  @Tag("sweep")
+  @CsvSource({"4, 1, false", "4, 6, false", "4, 2, true", "8, 1, false", "8, 3, true"})
+  void theOrderHoldsThoughAPieceOfALargeArrayIsLost(int shards, int lost, boolean ownerCrashes) {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, shards, null), "b", lane(1)));
+    stage.world.runForMs(3_000);
+    AtomicInteger pieces = new AtomicInteger();
+    stage
+        .world
+        .network()
+        .lose(
+            sent -> {
+              if (sent.body() instanceof CallMessage.Call call
+                  && call.request() instanceof Request.Submit
+                  && pieces.incrementAndGet() == lost) {
+                if (ownerCrashes) {
+                  Machine owner = stage.replicas(call.shard()).getFirst().machine();
+                  stage.world.afterMs(500, owner::crash);
+                }
+                return true;
+              }
+              return false;
+            });
+
+    sendUntilStored(stage.pool.host(0), array(4_000, task -> task.sleepMs(1L)));
+    stage.world.runForMs(130_000);
+
+    assertThat(pieces).hasValueGreaterThan(lost);
+    assertThat(started()).isEqualTo(upTo(4_000));
+  }
+
+  @ParameterizedTest
+  @Tag("sweep")
+  @ValueSource(ints = {16, 2_500})
+  void aRerunTakesItsItemsInOrder(int tasks) {
+    stage.submit(array(tasks, task -> task.sleepMs(null).command(List.of("false"))));
+    stage.world.runForMs(5_000 + 100L * tasks);
+    String rerun = stage.rerun("a", "j").job();
+    stage.world.runForMs(5_000 + 100L * tasks);
+
+    assertThat(stage.runs(run -> rerun.equals(run.request().job())))
+        .map(run -> run.request().position())
+        .isEqualTo(upTo(tasks));
+  }
+
+  @Test
+  void aHeldRetryStillGoesBeforeTheNextItem() {
+    stage.submit(array(6, task -> task.sleepMs(null).command(List.of("false")).retries(2)));
+    for (int i = 0; i < 10; i++) {
+      for (boolean held : List.of(true, false)) {
+        stage.world.runForMs(700);
+        stage.<List<Job>>call(
+            (api, reply) -> api.changeJob(new JobChange("a", "j", held, null), null, reply));
+      }
+    }
+    stage.world.runForMs(30_000);
+
+    assertThat(started()).hasSize(18).isSorted();
+  }
+
+  /** As the clients do. */
+  private void sendUntilStored(SimulatedHost door, List<TaskRequest> tasks) {
+    List<Submission> answers =
+        stage.call(door, (api, reply) -> api.submit(TaskBatch.of(tasks), null, reply));
+    List<TaskRequest> rest =
+        IntStream.range(0, tasks.size())
+            .filter(i -> answers.get(i).id() == null)
+            .mapToObj(tasks::get)
+            .toList();
+    if (!rest.isEmpty()) {
+      stage.world.runForMs(200);
+      sendUntilStored(door, rest);
+    }
   }
 
   private static TaskRequest.Builder item(int number) {

@@ -150,7 +150,12 @@ class FairnessTest {
 
   /** The first lane owes for 400 s of the whole pool. Then each of three lanes is due one peer. */
   @ParameterizedTest
-  @CsvSource({"0, 1111, 2222, false, false", "0, 1111, 2, true, false", "0, 1, 2, true, true", "01, '', 2, true, true"})
+  @CsvSource({
+    "0, 1111, 2222, false, false",
+    "0, 1111, 2, true, false",
+    "0, 1, 2, true, true",
+    "01, '', 2, true, true"
+  })
   void aDebtorIsCaughtIfItGathersForEverOrOnTwoPeersOrWhileItIsATaskAhead(
       String wide, String second, String third, boolean off, boolean idle) {
     Scene scene = new Scene("'never_suspended': ['l0']", "'slots': 4", "", "").backlog(0, 0, END);
