@@ -8,7 +8,7 @@
 | Lanes were "held back by tasks that are never slowed". | The cause `slots` also covers room that is kept for a larger task, and tasks within their share. | The words say so. |
 | A lane was "short" above its due, or "over" with nothing running. | Causes and borrowers came by gossip, beside fresh counts. | Each is given only if the counts agree. |
 | A backlog of 50 was given as 25 while its shards were down. | Gossip stood in for a shard that did not answer in 1 s. | That lane is unknown. |
-| "Furthest behind" put well-served lanes first. | It took the worse of the period and the instant. | It ranks by the column "Of due". |
+| "Furthest behind" put well-served lanes first. | It took the worse of the period and the instant. | It ranks by the slots lacked over the period, and shows them. A first mend went by the part of the due, which put idle and tiny lanes first. |
 | The last of five tasks was behind eight. | One shard's count was multiplied by the number of shards. | The lane's backlog bounds it. It is still an estimate. |
 | The search denied a job. | It showed the task's 404 before the jobs had answered. | It waits for them. |
 | A death vanished once the peer was back. | The view forgot a peer's earlier life when it joined. | From level 7, a member's entry keeps the time of its last death, also if it was restarted before anybody suspected it. The status lists it under `returned`. |

@@ -255,6 +255,7 @@ test("lanes are ranked by the slots they lack, and one that got nothing has a ch
   await see(page, "Evictions threw away 4 slot-min of web/search");
   await row(page, short).waitFor();
   assert.deepEqual(await laneNames(page), [short, tiny]);
+  await see(page, "Slots lacked");
 
   // All shards serve, so the gap is asked for again long before the day's next reading.
   await see(page, "This leaves out 1 shard");

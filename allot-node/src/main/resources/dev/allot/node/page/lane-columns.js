@@ -4,7 +4,7 @@ import { gauge, sparkline } from "./charts.js";
 import { html } from "./dom.js";
 import { amount, counted, duration, percent, sum } from "./format.js";
 import { colourOf } from "./lane-chart.js";
-import { received, receivedOfDue } from "./lane-tree.js";
+import { received, receivedOfDue, slotsLacked } from "./lane-tree.js";
 import { badge, laneLink } from "./parts.js";
 import { heldBy } from "./standing.js";
 
@@ -17,12 +17,21 @@ import { heldBy } from "./standing.js";
  *   `depth` is -1 in a flat list.
  */
 
+/** @type {Column<Row>} */
+const LACKED = {
+  title: "Slots lacked",
+  hint: "On average over the period",
+  class: "number",
+  cell: ({ lane }) => amount(slotsLacked(lane)),
+};
+
 /**
  * @param {Charted} charted
  * @param {string} period
+ * @param {boolean} byLack whether the lanes are ranked by the slots that they lacked
  * @returns {Column<Row>[]}
  */
-export function laneColumns(charted, period) {
+export function laneColumns(charted, period, byLack) {
   /** @type {(lane: Lane, drawing: Element) => Element} */
   const tinted = (lane, drawing) => html("div", { class: colourOf(charted, lane) }, drawing);
   return [
@@ -50,6 +59,7 @@ export function laneColumns(charted, period) {
         !lane.partial && tinted(lane, sparkline(lane.history.received, lane.history.due)),
     },
     { title: "Of due", hint: "Slot-time received, of that due", class: "number", cell: shareCell },
+    ...(byLack ? [LACKED] : []),
     { ...waitColumn("Wait p50", "p50_ms"), class: "number extra" },
     waitColumn("Wait p99", "p99_ms"),
   ];

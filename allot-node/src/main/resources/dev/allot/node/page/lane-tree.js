@@ -152,3 +152,9 @@ export function receivedOfDue(load) {
   const due = sum(load.history.due);
   return due > 0 ? received(load) / due : 1;
 }
+
+/** @param {Lane} lane on average over the period */
+export function slotsLacked(lane) {
+  const { due } = lane.history;
+  return lane.partial ? NaN : Math.max(0, sum(due) - received(lane)) / Math.max(1, due.length);
+}

@@ -3,7 +3,7 @@
 import { chosen, setting } from "./address.js";
 import { chartedLanes, historyCard, readUsage } from "./lane-chart.js";
 import { laneColumns } from "./lane-columns.js";
-import { buildTree, everyLane, receivedOfDue } from "./lane-tree.js";
+import { buildTree, everyLane, slotsLacked } from "./lane-tree.js";
 import {
   absence,
   asOf,
@@ -37,14 +37,13 @@ const ORDERS = {
 };
 
 /**
- * From 0 to 1, by the period's figure in the column "Of due". Any lane lacks all of its due for an
- * instant, between two tasks.
+ * It goes by the period, as any lane lacks all of its due for an instant, between two tasks.
  *
  * @param {Lane} lane one that has nothing waiting and is not slowed misses nothing now, so it comes later
  */
 function behind(lane) {
-  const lack = lane.partial ? NaN : 1 / (1 + receivedOfDue(lane));
-  return lane.waiting === 0 && !lane.slowed ? lack - 1 : lack;
+  const slots = slotsLacked(lane);
+  return lane.waiting === 0 && !lane.slowed ? -1 / (1 + slots) : slots;
 }
 
 /** @param {Lane} lane if none of its waiting tasks has started lately, its wait is not known */
@@ -72,11 +71,16 @@ export function lanesView(sources, pool) {
       ],
       standing(pool),
       pool.tree.value || pool.tree.failure
-        ? table("lane", laneColumns(charted, period), rows(roots), {
-            key: ({ lane }) => `${lane.path} ${lane.earlier}`,
-            first: FIRST_ROWS,
-            none: "No lane matches.",
-          })
+        ? table(
+            "lane",
+            laneColumns(charted, period, chosen("order", ORDERS) === "behind"),
+            rows(roots),
+            {
+              key: ({ lane }) => `${lane.path} ${lane.earlier}`,
+              first: FIRST_ROWS,
+              none: "No lane matches.",
+            },
+          )
         : absence(pool.tree),
       leftOut(waits.value?.unreachable_shards),
     ),
