@@ -190,6 +190,13 @@ test("a lane that is short only for this instant does not rank as furthest behin
   assert.equal((await laneNames(page))[0], "team-31/lane-4");
 });
 
+test("a lane that has its share in turns is not just called short", async (t) => {
+  const lanes = [{ lane: "team-2/lane-2", due: 3, running: 0, waiting: 9 }];
+  const status = { ...LARGE_POOL.status, lanes };
+  const page = await visit(t, { replies: { ...LARGE_POOL, status } });
+  await see(page, "team-2/lane-2 by 3 slots (but served in full over the period)");
+});
+
 test("it names who waits and why, and who gives way to whom", async (t) => {
   const page = await visit(t, { replies: LARGE_POOL });
   await see(page, "Short of their share: team-1/lane-1 by 40 slots (held back by memory).");

@@ -69,7 +69,7 @@ export function lanesView(sources, pool) {
         filterBox("filter", "Filter lanes"),
         choice("order", "Order", ORDERS),
       ],
-      standing(pool),
+      standing(pool, undefined, roots),
       pool.tree.value || pool.tree.failure
         ? table(
             "lane",

@@ -1,10 +1,11 @@
 // Says which lanes wait for their share and why, and which give way to them.
 
 import { counted, few, moment } from "./format.js";
-import { within } from "./lane-tree.js";
+import { everyLane, received, receivedOfDue, within } from "./lane-tree.js";
 import { note, warning } from "./parts.js";
 
 /** @import {LaneStatus, Pool} from "./types.js" */
+/** @import {Lane} from "./lane-tree.js" */
 
 const NAMED = 3;
 
@@ -23,10 +24,18 @@ export const heldBy = ({ held_by: cause }) => cause && (SCARCE[cause] ?? cause);
 /** @param {LaneStatus} lane */
 const shortfall = ({ due = 0, running = 0, waiting }) => (waiting ? due - running : 0);
 
-/** @param {LaneStatus} lane */
-function shortBy(lane) {
+/**
+ * @param {LaneStatus} lane
+ * @param {Map<string, Lane>} tree a lane whose tasks are wider than its due has its share in turns
+ */
+function shortBy(lane, tree) {
   const missing = shortfall(lane) >= 1 ? ` by ${counted(shortfall(lane), "slot")}` : "";
-  return `${lane.lane}${missing}${lane.held_by ? ` (held back by ${heldBy(lane)})` : ""}`;
+  const past = tree.get(lane.lane);
+  const served = past && !past.partial && received(past) > 0 && receivedOfDue(past) >= 1;
+  const remark = lane.held_by
+    ? `held back by ${heldBy(lane)}`
+    : served && "but served in full over the period";
+  return `${lane.lane}${missing}${remark ? ` (${remark})` : ""}`;
 }
 
 /** @param {LaneStatus} lane */
@@ -39,8 +48,10 @@ function givesWay({ lane, slowed = 0, slowed_for: others, slowed_since_ms: since
 /**
  * @param {Pool} pool
  * @param {string} [group] speak only of the lanes at or under this one
+ * @param {Lane[]} [roots] if the view has their past
  */
-export function standing({ status, lanesBefore }, group) {
+export function standing({ status, lanesBefore }, group, roots = []) {
+  const tree = new Map(everyLane(roots).map((lane) => [lane.path, lane]));
   const lanes = status.lanes.filter(({ lane }) => !group || within(lane, group));
   // Any lane is short for a moment, while its tasks start.
   const wasShort = new Set(
@@ -57,7 +68,7 @@ export function standing({ status, lanesBefore }, group) {
   return [
     short.length > 0 &&
       warning(
-        `Short of their share: ${few(short.map(shortBy))}.`,
+        `Short of their share: ${few(short.map((lane) => shortBy(lane, tree)))}.`,
         over.length > 0 && ` Over their share: ${few(over)}.`,
       ),
     ...slowed.slice(0, NAMED).map((lane) => note(givesWay(lane))),
