@@ -448,6 +448,14 @@ final class PeerApi implements PoolApi {
       } else {
         reply.ok(loss);
       }
+    } else if (confirmed && duties != null) {
+      run(
+          reply,
+          once -> {
+            var watch = new ForceWatch(life.context.loop(), duties.router, shard, once);
+            life.replication.forceRecovery(
+                shard, true, stamp, Reply.of(watch::answerOnceForced, once::fail));
+          });
     } else {
       run(reply, once -> life.replication.forceRecovery(shard, confirmed, stamp, once));
     }

@@ -62,8 +62,7 @@ final class Disasters {
     long term = stage.view().shards().set(shard).term();
     stage.<String>call((api, reply) -> api.forceRecovery(shard, true, reply));
     if (stage.view().level() >= 7) {
-      assertThat(stage.world.runUntil(() -> stage.view().shards().set(shard).term() > term, 10_000))
-          .isTrue();
+      assertThat(stage.view().shards().set(shard).term()).isGreaterThan(term);
       if (stage.view().poolConfig().restores().stream().noneMatch(ShardRestore::pending)) {
         resume(stage);
       }

@@ -110,6 +110,22 @@ class ResumeStoriesTest {
   }
 
   @Test
+  void aResumeThatFollowsAForceAtOnceSeesIt() {
+    Stage stage = pool(3);
+    Disasters.tearAllLogs(stage);
+
+    stage.<String>call((api, reply) -> api.forceRecovery(0, true, reply));
+    stage.<String>call((api, reply) -> api.forceRecovery(1, true, reply));
+    Pause seen = pause(stage);
+    assertThat(seen.setbacks()).map(Setback::shards).containsExactly(List.of(0, 1));
+
+    stage.pauses.resumed();
+    send(stage, Resume.of(seen));
+    stage.world.runForMs(10_000);
+    assertThat(pause(stage).setbacks()).isEmpty();
+  }
+
+  @Test
   void anUnfinishedRestoreCannotBeResumed() {
     SimulatedBackup backup = SimulatedBackup.take(pool(3), _ -> {});
     Stage restored = new Stage(new World(2), peers(3, 2));
