@@ -21,6 +21,6 @@ No flag of a descriptor protects its file from another `open`, so the task must 
 
 **A wrong guess.** I first kept the old test for two names of one file, which grows one and looks at the other, and so cannot be used with `--append`. Two relays then swapped lines, which `withAppendAllAttemptsShareTheFile` caught. A list of calls can compare only a result with a word in memory, but `lseek` on a memory file returns its argument, so inodes can be compared after all. An inode with its top bit set counts as different. That costs only the order of the two streams, since all files are now opened for appending.
 
-**Costs.** Each file takes one of the task's processes. The stream can no longer be sought in. A task that is killed outright loses what was in the pipe, at most 64 KiB. A write of over 64 KiB to a file that other tasks append to can be parted. Throughput was not measured.
+**Costs.** Each file takes one of the task's processes. The stream can no longer be sought in. A task that is killed outright loses what was in the pipe, at most 64 KiB. A write of over 64 KiB to a file that other tasks append to can be parted. At first so could one of over 4 KiB, which [a tester mended](trying-order-and-output-files.md).
 
 **Not covered.** A job of `sbatch` opens its files in its own shell, as the batch script's, and Slurm gives that the file itself too.

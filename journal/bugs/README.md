@@ -27,6 +27,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
+| | [A limited job passes items that are stored a minute late.](limited-job-passes-late-items.md) | `ItemOrderStoriesTest` |
 | N73 | [Linux leaves a lane short of CPU.](borrower-takes-a-neighbours-cpu.md) | `SpeedTest` |
 | levels-4, at level 5 | [A task of a job of 0.6.0 loses its job's id when its shard moves.](old-jobs-tasks-have-no-job-id.md) | `OldJobStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |

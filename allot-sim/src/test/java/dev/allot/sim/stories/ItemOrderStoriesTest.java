@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A limited job starts in the order of its items, though they lie on several shards. */
 class ItemOrderStoriesTest {
@@ -189,6 +190,26 @@ class ItemOrderStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(started()).hasSize(18).isSorted();
+  }
+
+  @Test
+  @ExpectedToFail("A shard awaits the rest of a request for only 60 s")
+  void noItemPassesOneThatIsSentAgainMinutesLater() {
+    int shard = requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards().getLast();
+    stage
+        .world
+        .network()
+        .lose(
+            sent ->
+                sent.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.Submit
+                    && call.shard() == shard);
+    stage.world.afterMs(90_000, stage.world.network()::heal);
+
+    sendUntilStored(stage.replicas(shard).getLast(), array(30, task -> task));
+    stage.world.runForMs(70_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
   }
 
   /** As the clients do. */
