@@ -41,6 +41,6 @@ Under pytest, a memo passed and `monkeypatch` was refused. In IPython every fill
 
 - A map of 1,000 objects with an initializer gave the right values while one of four peers was killed, and each process was set up once.
 - Six of the caller's limits reached a job of `sbatch`, and two that were tried reached one of `srun`.
-- With 14 lanes backlogged for a minute, twice, `lost_ms` was 0, and no lane was unknown in 120 looks at the status.
+- With 14 lanes backlogged for a minute, twice, and once with 300, `lost_ms` was 0, and no lane was unknown in 180 looks at the status.
 
 An array that 0.8.0 had sent conflicted with the same command. See [placeholders](placeholders.md), and [false figures](bugs/false-figures-on-the-page.md) for the page.

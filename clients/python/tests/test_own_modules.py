@@ -144,7 +144,8 @@ class OwnModulesTest(alike.ScriptTestCase):
                 STORE = Store()
                 def read(): return PLACE, MODE is EXACT, STORE.get()
             ''')
-            config.MODE, config.STORE.loaded = config.EXACT, False
+            config.MODE = config.EXACT
+            config.STORE.loaded = False
             config.read()
             print(*call(config.read))
         """
