@@ -31,17 +31,12 @@ public final class LevelCheck implements Observer {
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
     if (fact instanceof MembershipFact.ViewInstalled(AgreedView view)) {
-      highestAgreed = Math.max(highestAgreed, view.level());
+      agreed(view);
       firstAtItsLevel.merge(
           peer, view, (first, next) -> next.level() > first.level() ? next : first);
-      for (Member member : view.members()) {
-        LEVEL.require(
-            member.release().speaks(view.level()),
-            "%s is at level %d, and has %s",
-            view,
-            view.level(),
-            member);
-      }
+    } else if (fact instanceof MembershipFact.RecoveryForced(AgreedView view)) {
+      // The operator's word stands for a quorum, and may keep a finish that nobody had installed.
+      agreed(view);
     } else if (fact instanceof MembershipFact.ViewStored(long epoch)) {
       int stamp = machine.disk().stamp();
       LEVEL.require(stamp <= highestAgreed, "%s is stamped %d, which no view has", machine, stamp);
@@ -52,6 +47,18 @@ public final class LevelCheck implements Observer {
           machine,
           epoch,
           stamp);
+    }
+  }
+
+  private void agreed(AgreedView view) {
+    highestAgreed = Math.max(highestAgreed, view.level());
+    for (Member member : view.members()) {
+      LEVEL.require(
+          member.release().speaks(view.level()),
+          "%s is at level %d, and has %s",
+          view,
+          view.level(),
+          member);
     }
   }
 
