@@ -319,9 +319,11 @@ class _Batch:
 
         A key that this client made up, and that nothing can have stored, is therefore replaced.
         Its job may lack the task until a key names the old one.
+        An item of a limited job keeps its key, as it would stand behind later ones elsewhere.
         """
         body = self._bodies[index]
-        if body.given.key is None and self.outcomes[index].status == "refused":
+        in_order = body.given.max_running is not None and body.given.position is not None
+        if body.given.key is None and not in_order and self.outcomes[index].status == "refused":
             key = again(body.key) if body.given.job else None
             self._bodies[index] = _Body.of(body.place, body.given, key)
 

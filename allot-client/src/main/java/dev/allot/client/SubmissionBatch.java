@@ -291,11 +291,15 @@ final class SubmissionBatch {
   /**
    * A key picks one of the lane's shards, and that one may be out of reach for long. A key that
    * this client made up, and that nothing can have stored, is therefore replaced. Its job may lack
-   * the task until a key names the old one.
+   * the task until a key names the old one. An item of a limited job keeps its key, as it would
+   * stand behind later ones on another shard.
    */
   private void redrawKeyIfRefused(int index) {
     TaskRequest task = given.get(index);
-    if (task.key() == null && outcomes.get(index).status() == Submission.Status.REFUSED) {
+    boolean inOrder = task.maxRunning() != null && task.position() != null;
+    if (task.key() == null
+        && !inOrder
+        && outcomes.get(index).status() == Submission.Status.REFUSED) {
       String old = requireNonNull(tasks.get(index).key());
       tasks.set(index, task.job() != null ? task.withKey(OwedKeys.again(old)) : keyed(task));
     }
