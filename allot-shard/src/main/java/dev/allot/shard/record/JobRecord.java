@@ -213,12 +213,16 @@ public final class JobRecord {
     if (!sealed) {
       return null;
     }
-    if (cancelled || control.closed() != null) {
+    if (closedByCancel()) {
       return "was cancelled, and takes no new task; rerun its cancelled tasks, or use another name";
     }
     return whole() || abandoned
         ? "is sealed, as a task follows it or it was rerun, and takes no new task; use another name, or send followers last"
         : null;
+  }
+
+  boolean closedByCancel() {
+    return sealed && (cancelled || control.closed() != null);
   }
 
   public List<JobRef> siblings() {

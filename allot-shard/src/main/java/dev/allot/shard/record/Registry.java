@@ -513,6 +513,10 @@ public final class Registry {
     if (record == null) {
       return;
     }
+    // The cancel may have kept out some of the part's tasks, which no gap then lists.
+    if (part != null && record.closedByCancel()) {
+      return;
+    }
     // A task of a request that is dropped here may still be stored, and must find its record.
     boolean mayGrow = record.gaps.values().stream().anyMatch(gap -> !gap.stage().settled());
     record.abandoned = abandon || (record.abandoned && part != null);

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
@@ -125,6 +126,18 @@ class SealStoriesTest {
     assertIsShutOut(LATER, "was cancelled");
     stage.send(List.of(), LAST);
     stage.world.runForMs(10_000);
+    assertThat(job(stage, "j").state()).isEqualTo(Job.State.FAILED);
+  }
+
+  @Test
+  void aSenderThatClosesItsPartAfterTheCancelDoesNotMakeTheJobSucceed() {
+    stage.send(List.of(FIRST), OPEN);
+    stage.world.runForMs(5_000);
+    cancel(stage, "j");
+    assertIsShutOut(LATER, "was cancelled");
+
+    stage.<List<Job>>call((api, reply) -> api.closeJob(new JobClose("a", "j", "p", null), reply));
+
     assertThat(job(stage, "j").state()).isEqualTo(Job.State.FAILED);
   }
 
