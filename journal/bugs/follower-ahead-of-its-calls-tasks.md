@@ -22,6 +22,6 @@ Our guess that only the first mend caused recheck-links-7 was wrong. A test show
 
 **Tests.** In `test_open_bugs.py`, three former expected failures and `test_nor_does_one_whose_first_request_had_a_task_of_the_job`, all seen to fail. `JobPartsTest` and `test_parts.py` check the order. It replaces their check that the part is declared early. The scripts of all four finds pass on real peers, three times each and with their controls.
 
-**What stays.** A generator's later tasks are not known yet. `test_a_follower_waits_for_what_its_generator_gives_later` is expected to fail. To hold every follower until the generator ends would stall an endless one, and one that waits for a follower's result.
+**What stays.** A generator's later tasks are not known yet. From level 7 the follower seals their job, so they are refused (`test_what_a_generator_gives_a_job_behind_its_follower_is_refused`). To hold every follower until the generator ends would stall an endless one, and one that waits for a follower's result.
 
 **Since level 7,** what stayed open here is ended or refused by [sealing jobs](../sealing-jobs.md).
