@@ -16,6 +16,8 @@ const UNAVAILABLE = { status: 503, json: { error: { message: "no answer" } } };
 
 const { pool, visit, newPage } = usePool(LANES);
 
+let fills = 0;
+
 /**
  * Sends tasks that last until the test ends.
  *
@@ -24,8 +26,10 @@ const { pool, visit, newPage } = usePool(LANES);
  * @param {number} count
  */
 function fill(t, lane, count) {
-  t.after(() => pool.call("POST", "/v1/jobs/cancel", { lane, job: "long" }));
-  return pool.submit(...Array(count).fill({ lane, job: "long", sleep_ms: 600_000 }));
+  // A cancelled job takes no more tasks, so each has a name of its own.
+  const job = `long-${++fills}`;
+  t.after(() => pool.call("POST", "/v1/jobs/cancel", { lane, job }));
+  return pool.submit(...Array(count).fill({ lane, job, sleep_ms: 600_000 }));
 }
 
 test("a wrong token shows nothing, and signing out forgets a good one", async (t) => {
@@ -156,7 +160,7 @@ test("without the status, each view shows what its own calls give", async (t) =>
     ["Usage", "Charged for finished tasks"],
     ["Tasks", "web/search"],
     ["web/search", "Lane web/search"],
-    ["long", "Likely finish"],
+    [`long-${fills}`, "Likely finish"],
   ]) {
     await follow(page, tab);
     await see(page, text);
