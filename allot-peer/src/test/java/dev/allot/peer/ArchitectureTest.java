@@ -3,9 +3,11 @@ package dev.allot.peer;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.allot.api.Since;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -59,13 +61,14 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage("dev.allot.scheduler..", "dev.allot.meter")
         .should()
-        .onlyDependOnClassesThat()
-        .resideInAnyPackage(
-            "dev.allot.scheduler..",
-            "dev.allot.(meter|ledger|lane|task|view|env)",
-            "java..",
-            "com.google..",
-            "org.jspecify..")
+        .onlyDependOnClassesThat(
+            JavaClass.Predicates.resideInAnyPackage(
+                    "dev.allot.scheduler..",
+                    "dev.allot.(meter|ledger|lane|task|view|env)",
+                    "java..",
+                    "com.google..",
+                    "org.jspecify..")
+                .or(JavaClass.Predicates.equivalentTo(Since.class)))
         .check(PROTOCOL);
   }
 }
