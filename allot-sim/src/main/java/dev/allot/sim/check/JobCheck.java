@@ -176,15 +176,18 @@ public final class JobCheck implements Observer {
         || (!story.shutOut() && requireNonNull(story.outcome).wasSkipped());
   }
 
-  /** A job that is cancelled while it is being sent ends the wait, though the rest may yet come. */
+  /**
+   * A job that is cancelled while it is being sent ends the wait. At level 6 the rest may yet come.
+   */
   private boolean followsJobCutShort(TaskStory story) {
     String reason = String.valueOf(requireNonNull(requireNonNull(story.outcome).result()).reason());
-    return (reason.endsWith("was cancelled before all its tasks were sent")
-            || reason.endsWith("does not exist, or has expired"))
+    boolean cutShort = reason.endsWith("was cancelled before all its tasks were sent");
+    return (cutShort || reason.endsWith("does not exist, or has expired"))
         && awaitedBy(story.request()).stream()
             .anyMatch(
                 each ->
-                    tasks.followsJobCutShort(story, each)
+                    (tasks.followsJobCutShort(story, each)
+                            || (cutShort && tasks.cutShortForGood(each)))
                         && reason.contains("job " + each.request().job() + " "));
   }
 
