@@ -1,0 +1,15 @@
+# Checks that run in real time have cores of their own
+
+**Problem.** CI had twice refused a sound commit by chance. One Maven run mixed simulations, which take every core, with tests that race real processes. Maven also made each module's tests wait for those of the modules before it, so the simulator's began five minutes in.
+
+| Option | Verdict |
+| --- | --- |
+| Ease the tests that race | Ruled out. |
+| Run everything in turn | The tests of `allot-exec` alone take 9 minutes, nearly all of it waiting. |
+| **Divide the cores** | Chosen. Simulations and static checks share one half. Three tracks of tests in real time have the other, each on its own cores. The tests that start most pools follow, on all cores. |
+
+Each Java track builds its own copy of the tree, without the static checks, so no two builds share a folder. `verify` runs every class that no other track names, so a new package cannot be left out.
+
+**Measured** on 32 cores that other work kept busy: the first turn took 754 s, of which the simulator took 694 s. The tracks in real time had ended by 730 s, and the two later turns take about three minutes each. The aim of 15 minutes is missed. `SwarmTest` and `PlantedBugTest` need over 100 core-minutes, and `RegistryTest` waits for four and a half minutes.
+
+One expected failure of `SpeedTest` measured when Linux moves a thread. A second model agreed, and it is now a row of `SpeedBenchmark`.
