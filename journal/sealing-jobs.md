@@ -21,7 +21,7 @@ A sealed job that is not whole takes any task, and not only the declared ones. R
 
 - **A script that is run twice must still work.** A refused opening used to fail all tasks of a request that names a part, resends too. A closed job's refusal is therefore marked, and the request goes on to the shards with no gap and no settlement.
 - **A cancel must not close the parts.** The plan said that it should. But the job would then be whole, a rerun of its cancelled tasks would mend it, and it would succeed without those that were never sent. So a half-sent job stays failed for good.
-- **Nor may the sender close its part afterwards.** In fault seed 1187 a cancel found six tasks done, three more were refused, and their sender then closed its part. The job read as succeeded with 6 of 9. The first 60 seeds had not shown it. The price is that a job whose tasks had all come, and whose part was about to close, stays failed too. Seeds 1677, 1863 and 1906 did that, and the checker, which expected such a job to recover, now has the new rule.
+- **Nor may the sender close its part afterwards.** In fault seed 1187 a cancel found six tasks done, three more were refused, and their sender then closed its part. The job read as succeeded with 6 of 9. The first 60 seeds had not shown it. The price is that a job whose tasks had all come, and whose part was about to close, stays failed too. Seeds 1677, 1863 and 1906 did that, and the checker, which expected such a job to recover, now has the new rule. A second model found that too lax for a cancel that was lost or late, so the excuse now also needs that the job never read as succeeded.
 - **A cancel sweeps the shards before it spreads its control,** so a task on its way could slip between. The control now says `closed`, and a shard that gets it cancels what it finds and refuses the rest. The old `cancelledIn` would not do, as jobs that 0.8.0 cancelled and resumed bear it.
 - **Reruns are exempt.** One comes in steps, and if it were closed half way its job could never be mended.
 - **Reruns in several lanes are still siblings.** The command line announces them by a request of parts alone, which the first rule of one lane refused.

@@ -187,7 +187,9 @@ public final class JobCheck implements Observer {
             .anyMatch(
                 each ->
                     (tasks.followsJobCutShort(story, each)
-                            || (cutShort && tasks.cutShortForGood(each)))
+                            || (cutShort
+                                && tasks.cutShortForGood(each)
+                                && !saidToSucceed.contains(each.request().job())))
                         && reason.contains("job " + each.request().job() + " "));
   }
 
