@@ -169,6 +169,11 @@ final class MembershipHost implements Network.Listener, Membership.Listener {
     }
 
     @Override
+    public void inBulk(Object whose, double weight, Runnable step) {
+      environment.loop().inBulk(whose, weight, whileAlive(step));
+    }
+
+    @Override
     public void atEndOfTurn(Runnable action) {
       environment.loop().atEndOfTurn(whileAlive(action));
     }

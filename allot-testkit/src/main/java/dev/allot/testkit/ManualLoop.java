@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import dev.allot.env.BulkLine;
 import dev.allot.env.Loop;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -9,6 +10,7 @@ import java.util.function.DoubleConsumer;
 public final class ManualLoop implements Loop {
   private final PriorityQueue<Due> timers =
       new PriorityQueue<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+  private final BulkLine bulk = new BulkLine(this, this::nowMicros);
   public double cpuShare = 1;
 
   private long cpuMicros;
@@ -62,6 +64,11 @@ public final class ManualLoop implements Loop {
     Due due = new Due(nowMicros + delayMicros, scheduled++, action);
     timers.add(due);
     return () -> timers.remove(due);
+  }
+
+  @Override
+  public void inBulk(Object owner, double weight, Runnable step) {
+    bulk.add(owner, weight, step);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import dev.allot.env.BulkLine;
 import dev.allot.env.Loop;
 import java.util.ArrayDeque;
 
@@ -15,6 +16,7 @@ final class ProcessLoop implements Loop {
   private boolean busy;
   private long busyUntilMicros;
   private long occupiedMicros;
+  private final BulkLine bulk = new BulkLine(this, () -> occupiedMicros);
 
   ProcessLoop(World world, Machine machine) {
     this.world = world;
@@ -39,6 +41,11 @@ final class ProcessLoop implements Loop {
   @Override
   public Timer afterMicros(long delayMicros, Runnable action) {
     return world.schedule(delayMicros, new Alarm(action));
+  }
+
+  @Override
+  public void inBulk(Object owner, double weight, Runnable step) {
+    bulk.add(owner, weight, step);
   }
 
   @Override

@@ -106,6 +106,11 @@ final class Tampering {
     }
 
     @Override
+    public void inBulk(Object owner, double weight, Runnable step) {
+      real.loop().inBulk(owner, weight, step);
+    }
+
+    @Override
     public void atEndOfTurn(Runnable action) {
       real.loop().atEndOfTurn(action);
     }

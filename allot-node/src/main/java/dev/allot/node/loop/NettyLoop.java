@@ -2,6 +2,7 @@ package dev.allot.node.loop;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.allot.env.BulkLine;
 import dev.allot.env.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -37,6 +38,7 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   private final long originNanos = System.nanoTime();
   private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
   private final List<Runnable> closers = new ArrayList<>();
+  private final BulkLine bulk = new BulkLine(this, this::nowMicros);
   private final Consumer<Throwable> onFailure;
   private boolean turnOpen;
   private long shortestTurnMicros;
@@ -96,6 +98,11 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   public Timer afterMicros(long delayMicros, Runnable action) {
     Future<?> timer = thread.schedule(() -> run(action), delayMicros, TimeUnit.MICROSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void inBulk(Object owner, double weight, Runnable step) {
+    bulk.add(owner, weight, () -> guard(step));
   }
 
   @Override
