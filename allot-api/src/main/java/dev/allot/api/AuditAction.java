@@ -32,6 +32,7 @@ public enum AuditAction {
   JOB_RERUN,
   TASK_SIGNAL,
   TASK_REQUEUE,
+  TASK_EXEC,
   PEER_DRAIN,
   POOL_BACKUP,
   POOL_PAUSE,

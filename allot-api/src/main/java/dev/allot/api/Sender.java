@@ -14,4 +14,14 @@ public record Sender(String name, @Nullable String account) {
 
   /** The admin's token and the operator's. */
   public static final Sender ADMIN = new Sender("(admin)", null);
+
+  /**
+   * Whether it may run commands inside a task, and so read the task's secrets. Tokens with no
+   * account are not one person, though their tasks share a lane's identity.
+   */
+  public boolean mayEnterTaskOf(@Nullable Sender owner) {
+    return equals(ADMIN)
+        || equals(owner)
+        || (owner != null && account != null && account.equals(owner.account));
+  }
 }

@@ -38,6 +38,7 @@ import dev.allot.cli.command.pool.PeersCommand;
 import dev.allot.cli.command.pool.StatusCommand;
 import dev.allot.cli.command.pool.UsageCommand;
 import dev.allot.cli.command.task.CancelCommand;
+import dev.allot.cli.command.task.ExecCommand;
 import dev.allot.cli.command.task.JobCommand;
 import dev.allot.cli.command.task.LogsCommand;
 import dev.allot.cli.command.task.QueueCommand;
@@ -82,6 +83,7 @@ public final class Main implements CommandHost, Runnable {
           LogsCommand.class,
           WhyCommand.class,
           CancelCommand.class,
+          ExecCommand.class,
           SignalCommand.class,
           RequeueCommand.class,
           QueueCommand.class,

@@ -8,6 +8,8 @@ import dev.allot.api.AuditPage;
 import dev.allot.api.AuditQuery;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
+import dev.allot.api.ExecFrame;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -39,6 +41,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -282,6 +285,19 @@ public final class AllotClient {
     return failover
         .send(Call.idempotentPost(taskPath(task.id()) + "/requeue", body))
         .as(Task.class);
+  }
+
+  /**
+   * Enters a running task. The command starts only with {@link RemoteCommand#run}, so no retry of
+   * this call runs it twice. The caller must close what it gets.
+   */
+  public RemoteCommand exec(String id, ExecRequest request) {
+    var connection = new CompletableFuture<UpgradedConnection>();
+    var upgrade =
+        new Call.Upgrade(
+            request, ExecFrame.PROTOCOL, ExecFrame.LONGEST_SILENCE, connection::complete);
+    var _ = failover.send(Call.post(taskPath(id) + "/exec", upgrade));
+    return new RemoteCommand(connection.join());
   }
 
   public Explanation why(String id) {

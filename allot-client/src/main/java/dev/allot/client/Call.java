@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ record Call(
   /** A body that is JSON already. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Encoded(byte[] json) {}
+
+  /** A body whose call turns the connection over to another protocol, and gives it to the taker. */
+  record Upgrade(
+      Object json, String protocol, Duration longestSilence, Consumer<UpgradedConnection> taker) {}
 
   static Call get(String path) {
     return new Call("GET", path, null, Duration.ZERO, true);

@@ -58,6 +58,9 @@ final class Http {
 
   /** Waits for the reply for as long as any peer may take. */
   PeerReply send(URI peer, Call call) throws IOException {
+    if (call.body() instanceof Call.Upgrade upgrade) {
+      return upgrade(peer, call, upgrade);
+    }
     try (ClientExchange exchange = start(peer, call)) {
       PeerReply response = exchange.await(limitOf(call));
       if (response == null) {
@@ -140,6 +143,29 @@ final class Http {
       return reply.isOk() && !reply.slow();
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  private PeerReply upgrade(URI peer, Call call, Call.Upgrade upgrade) throws IOException {
+    UpgradedConnection connection;
+    try {
+      connection = UpgradedConnection.to(peer, tls, CONNECT_LIMIT);
+    } catch (IOException e) {
+      throw new ClientExchange.NotSentException(e);
+    }
+    try {
+      connection.limitSilence(limitOf(call));
+      PeerReply reply = connection.upgrade(call, upgrade, token);
+      if (reply.isOk()) {
+        connection.limitSilence(upgrade.longestSilence());
+        upgrade.taker().accept(connection);
+      } else {
+        connection.close();
+      }
+      return reply;
+    } catch (IOException e) {
+      connection.close();
+      throw e;
     }
   }
 

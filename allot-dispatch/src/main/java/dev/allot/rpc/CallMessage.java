@@ -1,6 +1,8 @@
 package dev.allot.rpc;
 
+import dev.allot.api.ExecRequest;
 import dev.allot.api.OutputQuery;
+import dev.allot.api.Sender;
 import dev.allot.api.Since;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Message;
@@ -45,6 +47,11 @@ public sealed interface CallMessage extends Message {
 
   /** Asks a worker to stop an attempt, so that its task waits again. */
   record RequeueRun(long id, String task, int attempt, @Since(6) @Nullable AuditStamp stamp)
+      implements CallMessage {}
+
+  /** Asks a worker for a ticket, for which it runs that command inside an attempt. */
+  @Since(7)
+  record EnterRun(long id, String task, int attempt, ExecRequest request, Sender caller)
       implements CallMessage {}
 
   /** Asks an owner for the pool's load, as only owners hear the gossip. */

@@ -9,6 +9,7 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.dispatch.SilentShard;
+import dev.allot.env.Address;
 import dev.allot.env.Runner;
 import dev.allot.shard.ShardAudit;
 import dev.allot.shard.audit.AuditRows;
@@ -198,6 +199,11 @@ public sealed interface Response {
   /** The ticket of the attempt's next signal. */
   @Since(6)
   record SignalsCounted(long ticket) implements Response {}
+
+  /** With a refusal, the other parts mean nothing. */
+  @Since(7)
+  record RunEntered(@Nullable ApiError refusal, String ticket, int lane, Address address)
+      implements Response {}
 
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}

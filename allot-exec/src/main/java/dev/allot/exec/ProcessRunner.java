@@ -12,6 +12,7 @@ import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.cell.CellPool;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.entry.EnteredCommand;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.image.PeerImages;
@@ -220,6 +221,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       background.execute(
           () -> {
             Exit exit = execute(run, true);
+            run.entrance().close();
             runs.remove(run);
             if (run.endedWithin(BRIEF_NANOS)) {
               briefEndAtNanos = System.nanoTime();
@@ -256,6 +258,17 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       run.keepOutput(() -> outputs.offer(output, exit, files));
       answer(() -> onExit.accept(run.timed(exit)));
     }
+  }
+
+  /** Starts the command that {@link Run#admit} gave this ticket for. Null if there is none. */
+  public @Nullable EnteredCommand enter(String ticket, EnteredCommand.Listener listener) {
+    for (CommandRun run : runs) {
+      EnteredCommand entered = run.entrance().enter(ticket, listener, background);
+      if (entered != null) {
+        return entered;
+      }
+    }
+    return null;
   }
 
   /** Says that the peer has had a signal to end, which its tasks may be about to get too. */

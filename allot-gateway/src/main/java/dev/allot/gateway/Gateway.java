@@ -5,6 +5,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -68,6 +69,7 @@ import dev.allot.gateway.rerun.RerunTerms;
 import dev.allot.gateway.rerun.Rerunner;
 import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
+import dev.allot.gateway.task.EntryCalls;
 import dev.allot.gateway.task.FeedReader;
 import dev.allot.gateway.task.OutputReader;
 import dev.allot.gateway.task.RunCalls;
@@ -102,6 +104,7 @@ public final class Gateway {
   private final FeedReader feed;
   private final OutputReader output;
   private final RunCalls runs;
+  private final EntryCalls entries;
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
@@ -144,6 +147,7 @@ public final class Gateway {
     feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(whole, rpc, tasks);
     runs = new RunCalls(rpc, tasks);
+    entries = new EntryCalls(rpc, fresh, tasks, runs);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
     jobs = new JobCalls(context.loop(), router, rpc, fresh, stamps);
@@ -225,6 +229,15 @@ public final class Gateway {
   public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().poolConfig());
     runs.requeue(id, attempt, stamps.next(condition), reply);
+  }
+
+  public void enter(
+      String id,
+      ExecRequest request,
+      Sender caller,
+      Precondition condition,
+      Reply<EntryCalls.Pass> reply) {
+    entries.enter(id, request, caller, recheck(condition), stamps.next(condition), reply);
   }
 
   public void fileLane(String path, Reply<FileLane> reply) {

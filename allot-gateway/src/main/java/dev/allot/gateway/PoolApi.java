@@ -3,6 +3,7 @@ package dev.allot.gateway;
 import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -37,6 +38,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.shard.audit.AuditFilter;
 import java.util.List;
@@ -80,6 +82,9 @@ public interface PoolApi {
 
   /** Answers with the task as it was, once that attempt is being stopped. */
   void requeue(String id, int attempt, Reply<Task> reply);
+
+  /** Answers once the audit log has the entry. Nothing runs until the pass is used. */
+  void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply);
 
   void why(String id, Reply<Explanation> reply);
 

@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -43,6 +44,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -164,6 +166,13 @@ public final class TeamApi implements PoolApi {
   public void requeue(String id, int attempt, Reply<Task> reply) {
     if (mayChange(reply)) {
       ifOwn(id, reply, _ -> pool.requeue(id, attempt, reply));
+    }
+  }
+
+  @Override
+  public void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply) {
+    if (mayChange(reply)) {
+      ifOwn(id, reply, _ -> pool.enter(id, request, sender, reply));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.allot.env;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output.Stream;
 import dev.allot.api.OutputQuery;
@@ -281,6 +284,14 @@ public interface Runner {
 
     /** A frozen run acts on it once it is thawed, and one that has not begun once it has. */
     default void signal(TaskSignal signal) {}
+
+    /**
+     * Returns a secret ticket, for which this peer soon starts that command inside the run. Throws
+     * {@link ApiException} if it will not.
+     */
+    default String admit(ExecRequest request) {
+      throw new ApiException(ApiError.Code.CONFLICT, "id: the task has no real process");
+    }
 
     /** Stops every process. A run that has none yet gets none until it is thawed. */
     void freeze();

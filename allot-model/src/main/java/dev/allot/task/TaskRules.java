@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.spec.FileSpec;
@@ -154,6 +155,25 @@ public final class TaskRules {
   }
 
   /** Throws {@link ApiException} if it cannot be sent. */
+  /** Its words, variables and folder have the bounds of a task's. */
+  public static void check(ExecRequest exec) {
+    TaskRequest asTask =
+        TaskRequest.command("any", null, exec.command()).toBuilder()
+            .env(exec.env())
+            .cwd(exec.cwd())
+            .build();
+    ExecRequest.WindowSize size = exec.terminal();
+    int most = ExecRequest.WindowSize.LARGEST;
+    String problem =
+        firstOf(
+            problem(asTask),
+            size == null ? null : rangeProblem("terminal.rows", size.rows(), 1, most),
+            size == null ? null : rangeProblem("terminal.columns", size.columns(), 1, most));
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
+  }
+
   public static void check(TaskSignal signal) {
     String problem = signalProblem("", signal);
     if (problem != null) {

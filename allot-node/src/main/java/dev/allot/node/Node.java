@@ -7,6 +7,7 @@ import dev.allot.exec.image.PeerImages;
 import dev.allot.filestore.NoFileStore;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.log.Log;
+import dev.allot.node.api.ExecRoutes;
 import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Metrics;
@@ -25,6 +26,7 @@ import dev.allot.node.log.ProcessTrace;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.page.Page;
+import dev.allot.node.stream.ExecSession;
 import dev.allot.node.tls.HttpsCertificates;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
@@ -150,6 +152,7 @@ public final class Node implements AutoCloseable {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var secrets = new StoredSecrets(keys::sealingKeys);
     var world = new Environment(loop, network, store, state, runner, random, trace, secrets);
+    network.streams().serveWith(channel -> ExecSession.serve(channel, runner::enter));
     network.listen();
     Peer peer =
         CompletableFuture.supplyAsync(
@@ -194,7 +197,8 @@ public final class Node implements AutoCloseable {
                 keys::operatorTokens,
                 secrets,
                 new FileRoutes(files),
-                new ImageTags(config.images().registries())));
+                new ImageTags(config.images().registries()),
+                new ExecRoutes(network.streams()::dial)));
     routes.addAll(Page.routes());
 
     var tokens =

@@ -3,9 +3,11 @@ package dev.allot.peer;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.AuditAction;
 import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
+import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Message;
 import dev.allot.env.PeerConfig;
@@ -182,6 +184,8 @@ final class Duties {
                       lane ->
                           keeper.notes.ofTask(
                               call.stamp(), AuditAction.TASK_REQUEUE, lane, call.task(), "")));
+      case CallMessage.EnterRun call ->
+          router.send(from, new CallMessage.Answer(call.id(), admit(call)));
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadView read -> answer(() -> rpcServer.receive(from, read));
@@ -210,6 +214,17 @@ final class Duties {
       call.run();
     } catch (RuntimeException defect) {
       context.trace().bug("a call from another peer was dropped after an internal error", defect);
+    }
+  }
+
+  private Response.RunEntered admit(CallMessage.EnterRun call) {
+    Address self = requireNonNull(router.view().member(context.self())).address();
+    try {
+      var admitted =
+          worker.controls().admit(call.task(), call.attempt(), call.request(), call.caller());
+      return new Response.RunEntered(null, admitted.ticket(), admitted.lane(), self);
+    } catch (ApiException e) {
+      return new Response.RunEntered(e.error(), "", 0, self);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.allot.api.AuditAction;
 import dev.allot.api.AuditPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -45,6 +46,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.audit.AuditFilter;
@@ -152,6 +154,11 @@ final class PeerApi implements PoolApi {
   @Override
   public void requeue(String id, int attempt, Reply<Task> reply) {
     serve(reply, (gateway, once) -> gateway.requeue(id, attempt, condition, once));
+  }
+
+  @Override
+  public void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply) {
+    serve(reply, (gateway, once) -> gateway.enter(id, request, caller, condition, once));
   }
 
   @Override

@@ -1,7 +1,11 @@
 package dev.allot.worker;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.ExecRequest;
+import dev.allot.api.Sender;
 import dev.allot.api.TaskSignal;
+import dev.allot.env.Runner;
 import dev.allot.task.TaskId;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +66,29 @@ public final class RunControls {
       onSent.accept(execution.assignment.team().lane());
     }
     return null;
+  }
+
+  /** For {@link Runner.Run#admit}'s ticket, with the lane of its task. */
+  public record Admission(String ticket, int lane) {}
+
+  /** Unlike the others, it throws its refusal, as an {@link ApiException}. */
+  public Admission admit(String task, int attempt, ExecRequest request, Sender caller) {
+    Execution execution = find(task, attempt);
+    if (execution == null) {
+      throw new ApiException(NOT_HERE);
+    }
+    if (!caller.mayEnterTaskOf(execution.assignment.spec().sender())) {
+      throw new ApiException(
+          ApiError.Code.FORBIDDEN,
+          "Authorization: a task can be entered only with the token that sent it, another of the same account, or the admin's");
+    }
+    Runner.Run process = execution.run().process();
+    if (process == null) {
+      throw execution.assignment.spec().process().sleepMs() == null
+          ? new ApiException(NOT_HERE)
+          : new ApiException(ApiError.Code.CONFLICT, "id: the task is a sleep, and has no process");
+    }
+    return new Admission(process.admit(request), execution.assignment.team().lane());
   }
 
   private @Nullable Execution find(String task, int attempt) {

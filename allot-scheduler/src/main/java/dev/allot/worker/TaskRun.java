@@ -260,6 +260,11 @@ final class TaskRun {
     return stop != null;
   }
 
+  /** Null until it has one, and for a sleep. */
+  Runner.@Nullable Run process() {
+    return process;
+  }
+
   void signal(TaskSignal signal) {
     if (process != null) {
       process.signal(signal);

@@ -199,13 +199,21 @@ public final class Cell {
               .require("the cell has lost its scratch folder");
           confinement.beforeFork(list);
         },
-        list -> {
-          groups.join(list);
-          confinement.enter(list);
-          command.addImageCalls(list);
-          user.become(list);
-          priority.lower(list);
-        });
+        list -> confine(list, confinement, command, user, priority));
+  }
+
+  /** Adds the calls that put a new process in the cell, under the task's account. */
+  void confine(
+      CallList list, Confinement fence, Command command, TaskUser user, CpuPriority priority) {
+    groups.join(list);
+    fence.enter(list);
+    command.addImageCalls(list);
+    user.become(list);
+    priority.lower(list);
+  }
+
+  Confinement confinement() {
+    return confinement;
   }
 
   /** Returns when no process of the cell can run. */

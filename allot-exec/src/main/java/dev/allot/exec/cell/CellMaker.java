@@ -245,8 +245,7 @@ public final class CellMaker implements AutoCloseable {
     Confinement confinement =
         switch (isolation) {
           case NAMESPACES -> new Namespaces(plan, files, blank, names);
-          case LANDLOCK ->
-              new Landlock(plan, List.of(HiddenPaths.REGISTRY, LANDLOCK_CELLS), onHost);
+          case LANDLOCK -> landlock(plan, onHost);
           case NONE -> Confinement.NONE;
         };
     Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), weights, confinement);
@@ -257,6 +256,17 @@ public final class CellMaker implements AutoCloseable {
       destroy(cell);
       throw e;
     }
+  }
+
+  private static Landlock landlock(FilePlan plan, Path cellFolder) {
+    return new Landlock(plan, List.of(HiddenPaths.REGISTRY, LANDLOCK_CELLS), cellFolder);
+  }
+
+  /** Landlock's rules are made anew, and by an old plan they would allow what is a secret now. */
+  Confinement confinementToEnter(Cell cell, CellPool.Tenant tenant) throws IOException {
+    return isolation == Isolation.LANDLOCK
+        ? landlock(currentPlan(tenant.viewer()), cell.files().onHost())
+        : cell.confinement();
   }
 
   /** Returns whether the cell's tasks can now open only the GPUs with these minor numbers. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -34,7 +35,8 @@ public final class CellProcesses {
   private final ProcessHandle first;
   private final CellGroups groups;
   private final MemoryCount memory = new MemoryCount();
-  private KillOrder killOrder = KillOrder.USUAL;
+  private final Set<ProcessHandle> keepers = ConcurrentHashMap.newKeySet();
+  private volatile KillOrder killOrder = KillOrder.USUAL;
   private long turns;
   private int stirrings;
   private Set<Long> wokenParents = Set.of();
@@ -56,8 +58,30 @@ public final class CellProcesses {
     return first;
   }
 
+  KillOrder killOrder() {
+    return killOrder;
+  }
+
+  /** Its children count as the task's from now on. Any thread may call this and the next. */
+  void addKeeper(ProcessHandle keeper) {
+    keepers.add(keeper);
+  }
+
+  void removeKeeper(ProcessHandle keeper) {
+    keepers.remove(keeper);
+  }
+
+  /** The task's own, and while it has any, those that have entered it. */
   public List<Long> list() {
-    return first.isAlive() ? ProcessTree.descendants(first.pid()) : List.of();
+    List<Long> own = below(first);
+    return own.isEmpty() || keepers.isEmpty()
+        ? own
+        : Stream.concat(own.stream(), keepers.stream().flatMap(keeper -> below(keeper).stream()))
+            .toList();
+  }
+
+  static List<Long> below(ProcessHandle parent) {
+    return parent.isAlive() ? ProcessTree.descendants(parent.pid()) : List.of();
   }
 
   /** Those children of the first process that have these numbers in the cell. */

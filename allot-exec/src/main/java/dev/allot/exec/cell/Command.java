@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ExecRequest;
 import dev.allot.env.Runner;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.TaskUser;
@@ -105,6 +106,26 @@ public final class Command {
     check();
   }
 
+  private Command(Command task, ExecRequest request) throws CannotRun {
+    launch = task.launch;
+    process = task.process;
+    user = task.user;
+    files = task.files;
+    account = task.account;
+    folder = absolute(task.folder, requireNonNullElse(request.cwd(), ""));
+    words.addAll(request.command());
+    environment.putAll(task.environment);
+    environment.keySet().removeAll(ForkServer.VARIABLES.keySet());
+    environment.put("PWD", folder);
+    environment.putAll(requireNonNullElse(request.env(), Map.<String, String>of()));
+    check();
+  }
+
+  /** Another command, with this one's account, image, variables and folder. */
+  public Command further(ExecRequest request) throws CannotRun {
+    return new Command(this, request);
+  }
+
   /** Its folder and the variables that can differ between the tasks of one fork server. */
   String requestToServer() {
     StringBuilder request = new StringBuilder(folder).append('\0');
@@ -156,12 +177,15 @@ public final class Command {
     }
   }
 
+  void addFolderCall(CallList list, CallList.Label failed) {
+    neededOr(failed)
+        .accept(list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
+  }
+
   void addFileCalls(CallList list, CallList.Label failed) {
-    BiConsumer<CallList.Call, String> needed = neededOr(failed);
-    needed.accept(
-        list.call(Syscall.CHDIR, list.text(folder)), "enter the working folder " + folder);
+    addFolderCall(list, failed);
     if (process.stdout() != null || process.stderr() != null) {
-      var outputs = new OutputFiles(launch, list, needed);
+      var outputs = new OutputFiles(launch, list, neededOr(failed));
       outputs.addCalls(folder);
       fences.addAll(outputs.fences);
       relays = outputs.relays;

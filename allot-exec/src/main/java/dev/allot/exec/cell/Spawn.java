@@ -399,7 +399,7 @@ public final class Spawn {
     return resumes && launch == null;
   }
 
-  private static long cpuMicros(CallList.Reply reply, int usage) {
+  static long cpuMicros(CallList.Reply reply, int usage) {
     return micros(reply, usage) + micros(reply, usage + 2 * Long.BYTES);
   }
 

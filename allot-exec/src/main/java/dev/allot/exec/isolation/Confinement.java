@@ -29,6 +29,12 @@ public interface Confinement {
   /** Adds the calls that a task's process makes before it gives up its privileges. */
   default void enter(CallList list) {}
 
+  /** Prepares a process outside the cell to {@link #visit} it, and its child to {@link #enter}. */
+  default void admit(Proxy visitor, TaskUser user) throws IOException {}
+
+  /** Adds the calls after which a process's children are born in the cell. */
+  default void visit(CallList list, long firstPid) {}
+
   /** Hides from a running task what has become a secret since it began. One thread calls it. */
   default void hideMore(FilePlan now, Zygote zygote, long firstPid, Exposure exposure)
       throws IOException {}

@@ -160,6 +160,11 @@ public final class Landlock implements Confinement {
     listedAtMs = System.currentTimeMillis();
   }
 
+  @Override
+  public void admit(Proxy visitor, TaskUser user) throws IOException {
+    prepare(visitor, user);
+  }
+
   private void allowEntries(CallList list, Path parent) {
     for (Path entry : entries(parent)) {
       if (!hidden.contains(entry) && !aboveFence.contains(entry)) {

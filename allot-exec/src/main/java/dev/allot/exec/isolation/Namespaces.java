@@ -210,7 +210,18 @@ public final class Namespaces implements Confinement {
 
   /** Adds the calls by which a process enters the mounts of the cell with this first process. */
   public static void join(CallList list, long pid) {
-    for (String kind : TaskUser.PEER_IS_ROOT ? List.of("mnt") : List.of("user", "mnt")) {
+    join(list, pid, List.of("user", "mnt"));
+  }
+
+  /** The mounts come last, as their /proc does not show the host's pids. */
+  @Override
+  public void visit(CallList list, long pid) {
+    join(list, pid, List.of("user", "pid", "ipc", "mnt"));
+  }
+
+  /** A root peer's cells have no user namespace, which is the first kind. */
+  private static void join(CallList list, long pid, List<String> kinds) {
+    for (String kind : kinds.subList(TaskUser.PEER_IS_ROOT ? 1 : 0, kinds.size())) {
       list.open(list.text("/proc/" + pid + "/ns/" + kind), Linux.O_RDONLY).require("open");
       list.call(Syscall.SETNS, CallList.FIRST_FREE).require("setns");
       list.call(Syscall.CLOSE, CallList.FIRST_FREE);

@@ -75,20 +75,14 @@ public final class CellGroups {
 
   /** Makes the groups, and adds the calls by which the first process opens the ways into them. */
   public void create(CallList list) throws IOException {
-    for (int index = 0; index < distinct.size(); index++) {
-      Cgroup group = distinct.get(index);
+    for (Cgroup group : distinct) {
       if (!outer.distinct().contains(group)) {
         Files.createDirectory(group.parent().folder());
         outer.enableControllers();
       }
       Files.createDirectory(group.folder());
-      CallList.Call open =
-          group.unified()
-              ? list.open(list.path(group.folder()), Linux.O_RDONLY)
-              : list.open(list.path(group.folder().resolve("tasks")), Linux.O_WRONLY);
-      open.require(group.folder().toString());
-      list.keepAs(descriptorOf(index));
     }
+    openWaysIn(list);
     Cgroup memory = groups.memory();
     if (memory != null) {
       memoryEvents = open(memory, memory.unified() ? "memory.events" : "memory.oom_control");
@@ -111,6 +105,19 @@ public final class CellGroups {
     }
     Cgroup unified = groups.freezer();
     cpuStatistics = unified == null ? null : open(unified, "cpu.stat");
+  }
+
+  /** Adds the calls that open the descriptors which {@link #join} needs. */
+  public void openWaysIn(CallList list) {
+    for (int index = 0; index < distinct.size(); index++) {
+      Cgroup group = distinct.get(index);
+      CallList.Call open =
+          group.unified()
+              ? list.open(list.path(group.folder()), Linux.O_RDONLY)
+              : list.open(list.path(group.folder().resolve("tasks")), Linux.O_WRONLY);
+      open.require(group.folder().toString());
+      list.keepAs(descriptorOf(index));
+    }
   }
 
   /** Counts the times that the group or one above it is out of memory, if the kernel can. */

@@ -91,6 +91,13 @@ public final class Descriptor implements AutoCloseable {
     return pipe;
   }
 
+  /** The near end writes, and never blocks. */
+  public static Pair pipeToWrite() throws IOException {
+    Pair pipe = pair("pipe", syscall(Syscall.PIPE2, Libc.bufferAddress(), Linux.O_CLOEXEC));
+    syscall(Syscall.FCNTL, pipe.far.number, F_SETFL, Linux.O_NONBLOCK);
+    return new Pair(pipe.far, pipe.near);
+  }
+
   public static Pair connection() throws IOException {
     int type = SOCK_STREAM | Linux.O_CLOEXEC;
     return pair("socketpair", syscall(Syscall.SOCKETPAIR, AF_UNIX, type, 0, Libc.bufferAddress()));
@@ -152,15 +159,23 @@ public final class Descriptor implements AutoCloseable {
 
   /** Waits until some can be read, or have ended, and returns a bit for each. Nulls are skipped. */
   public static int poll(long timeoutNanos, @Nullable Descriptor... all) throws IOException {
+    return pollWriting(timeoutNanos, null, all);
+  }
+
+  /** The same, but the wait also ends when {@code sink} can be written. */
+  public static int pollWriting(
+      long timeoutNanos, @Nullable Descriptor sink, @Nullable Descriptor... all)
+      throws IOException {
     long second = TimeUnit.SECONDS.toNanos(1);
     ByteBuffer buffer = Libc.buffer();
     for (Descriptor one : all) {
       buffer.putInt(one == null ? -1 : one.number).putShort(POLLIN).putShort((short) 0);
     }
+    buffer.putInt(sink == null ? -1 : sink.number).putShort(POLLOUT).putShort((short) 0);
     long entries = Libc.bufferAddress();
     long timeout = entries + buffer.position();
     buffer.putLong(timeoutNanos / second).putLong(timeoutNanos % second);
-    check("poll", syscall(Syscall.PPOLL, entries, all.length, timeout));
+    check("poll", syscall(Syscall.PPOLL, entries, all.length + 1, timeout));
     int ready = 0;
     for (int i = 0; i < all.length; i++) {
       ready |= buffer.getShort((i + 1) * POLL_ENTRY_BYTES - Short.BYTES) == 0 ? 0 : 1 << i;
@@ -233,6 +248,16 @@ public final class Descriptor implements AutoCloseable {
 
   public void write(ByteBuffer bytes) throws IOException {
     write(Syscall.WRITE, bytes);
+  }
+
+  /** Takes from the buffer what can be written with no wait. */
+  public void writeSome(ByteBuffer bytes) throws IOException {
+    int count = Math.min(bytes.remaining(), Libc.BUFFER_BYTES);
+    Libc.buffer().put(0, bytes, bytes.position(), count);
+    long written = syscall(Syscall.WRITE, number, Libc.bufferAddress(), count);
+    if (written != -Linux.EAGAIN) {
+      bytes.position(bytes.position() + (int) check("write", written));
+    }
   }
 
   private void write(Syscall call, ByteBuffer bytes) throws IOException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiException;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
@@ -16,6 +17,7 @@ import dev.allot.exec.cell.Command;
 import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.entry.Entrance;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.host.TaskUser;
@@ -61,6 +63,7 @@ public final class CommandRun implements Runner.Run {
   private final DesiredState desired = new DesiredState();
   private final RunTimes times;
   private final CompletableFuture<Void> vacated = new CompletableFuture<>();
+  private final Entrance entrance;
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile boolean evicted;
@@ -85,6 +88,7 @@ public final class CommandRun implements Runner.Run {
       @Nullable FileSupply files,
       @Nullable PeerImages images) {
     times = new RunTimes(leaseTimer);
+    entrance = new Entrance(launch.slots());
     this.images = images;
     this.files = files;
     this.launch = launch;
@@ -111,6 +115,15 @@ public final class CommandRun implements Runner.Run {
   @Override
   public void signal(TaskSignal signal) {
     desired.signal(signal);
+  }
+
+  @Override
+  public String admit(ExecRequest request) {
+    return entrance.admit(request);
+  }
+
+  public Entrance entrance() {
+    return entrance;
   }
 
   @Override
@@ -416,7 +429,12 @@ public final class CommandRun implements Runner.Run {
           new Supervision(cell, spawn, desired, times, share, limits, new LeftoverGrace(launch));
       supervision = begun;
       long beganAtNanos = System.nanoTime();
-      begun.run(launch.process().stdinBytes(), output, launcher.background());
+      entrance.open(new Entrance.Place(launcher.cellMaker(), cell, tenant, command));
+      try {
+        begun.run(launch.process().stdinBytes(), output, launcher.background());
+      } finally {
+        entrance.close();
+      }
       Staging staged = staging;
       storing = staged != null && staged.collects();
       // It may stop this task for its scratch space, so it comes first.
@@ -450,6 +468,7 @@ public final class CommandRun implements Runner.Run {
       CannotRun unstored = interrupted ? null : storeFiles(cell);
       reusable =
           !interrupted
+              && !entrance.wasUsed()
               && begun.leftCellReady()
               && breach == null
               && shortage == null
@@ -647,7 +666,7 @@ public final class CommandRun implements Runner.Run {
         output.stdout().tail(),
         output.stderr().tail(),
         reason,
-        spawn.cpuMs(),
+        spawn.cpuMs() + entrance.cpuMs(),
         megabytes(Math.max(seen.limits().peakBytes(), spawn.largestProcessBytes())),
         null,
         true,

@@ -158,7 +158,7 @@ public final class RunCalls {
     ask(task, message, Response.RunTold.class, Reply.of(onAnswer, reply::fail));
   }
 
-  private <R extends Response> void ask(
+  <R extends Response> void ask(
       Task task, LongFunction<CallMessage> message, Class<R> type, Reply<R> reply) {
     if (task.state() != Task.State.RUNNING) {
       reply.fail(conflict("id: task " + task.id() + " is not running"));

@@ -42,10 +42,12 @@ public final class Routes {
       Supplier<List<String>> poolSecrets,
       Sealer sealer,
       FileRoutes files,
-      ImageTags images) {
+      ImageTags images,
+      ExecRoutes exec) {
     Secrets secrets = new Secrets(poolSecrets, sealer);
     List<Route> routes =
         new ArrayList<>(new TaskRoutes(secrets, ownerHint, files, images).routes());
+    routes.addAll(exec.routes());
     routes.addAll(files.routes());
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());

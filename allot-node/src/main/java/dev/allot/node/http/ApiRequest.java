@@ -19,8 +19,11 @@ public final class ApiRequest {
   private final PoolCalls pool;
   private final Map<String, String> parameters;
   private final byte[] body;
+  private final @Nullable String upgrade;
 
-  ApiRequest(PoolCalls pool, Map<String, String> parameters, byte[] body) {
+  ApiRequest(
+      PoolCalls pool, Map<String, String> parameters, byte[] body, @Nullable String upgrade) {
+    this.upgrade = upgrade;
     this.pool = pool;
     this.parameters = parameters;
     this.body = body;
@@ -29,6 +32,10 @@ public final class ApiRequest {
   /** The pool, as far as the request's token may use it. */
   public PoolCalls pool() {
     return pool;
+  }
+
+  public boolean asksToUpgradeTo(String protocol) {
+    return protocol.equalsIgnoreCase(upgrade);
   }
 
   /** The segment of the path that matched {@code {name}}. */

@@ -10,10 +10,12 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -74,6 +76,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         return;
       }
       ServerExchange exchange = unanswered.remove();
+      if (exchange.upgrades()) {
+        upgrade(context, exchange, reply);
+        return;
+      }
       unsent++;
       context
           .writeAndFlush(reply)
@@ -87,6 +93,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                   ? ChannelFutureListener.CLOSE_ON_FAILURE
                   : ChannelFutureListener.CLOSE);
     }
+  }
+
+  /** A client must send nothing between such a request and its reply. */
+  private void upgrade(
+      ChannelHandlerContext context, ServerExchange exchange, FullHttpResponse reply) {
+    context.writeAndFlush(reply);
+    if (unanswered.isEmpty() && context.channel().isActive()) {
+      context.channel().config().setAutoRead(false);
+      context.pipeline().remove(IdleStateHandler.class);
+      context.pipeline().remove(HttpServerCodec.class);
+      context.pipeline().remove(this);
+    } else {
+      context.close();
+    }
+    exchange.close();
   }
 
   @Override

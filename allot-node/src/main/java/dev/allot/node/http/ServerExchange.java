@@ -73,6 +73,7 @@ final class ServerExchange {
   private BooleanSupplier unwanted = () -> abandoned;
   private boolean keepAlive;
   private @Nullable FullHttpResponse reply;
+  private @Nullable Consumer<Channel> successor;
 
   ServerExchange(HttpServer server, Channel connection, HttpRequest head, Runnable onReply) {
     this.server = server;
@@ -168,9 +169,26 @@ final class ServerExchange {
   /** The reply was sent, or never will be. A call in progress holds its memory until it ends. */
   void close() {
     abandoned = true;
+    handOver();
     if (!decided || reply != null) {
       decided = true;
       tab.releaseAll();
+    }
+  }
+
+  /** Whether its reply is the connection's last in HTTP. */
+  boolean upgrades() {
+    return successor != null;
+  }
+
+  /**
+   * A successor is also given a connection that has closed, so that it lets go of what it holds.
+   */
+  private void handOver() {
+    Consumer<Channel> next = successor;
+    successor = null;
+    if (next != null) {
+      next.accept(connection);
     }
   }
 
@@ -298,7 +316,8 @@ final class ServerExchange {
         new ApiRequest(
             pool.calledBy(connection::isActive),
             match.parameters(),
-            Bytes.concat(body.toArray(byte[][]::new)));
+            Bytes.concat(body.toArray(byte[][]::new)),
+            head.headers().get(HttpHeaderNames.UPGRADE));
     Executor parser = bodyBytes > LONG_BYTES ? server.longWork() : Runnable::run;
     body.clear();
     var _ =
@@ -309,8 +328,10 @@ final class ServerExchange {
   }
 
   private void answer(ApiResponse response) {
+    successor = response.successor();
     if (abandoned) {
       tab.releaseAll();
+      handOver();
     } else if (response.items() <= LONG_REPLY_ITEMS) {
       FullHttpResponse encoded = encode(response);
       finish(encoded.content().readableBytes() > LONG_BYTES && mustShed() ? shed() : encoded);
@@ -356,6 +377,10 @@ final class ServerExchange {
     var encoded =
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(bytes));
     var headers = encoded.headers();
+    if (response.successor() != null) {
+      response.headers().forEach(headers::set);
+      return encoded;
+    }
     headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
     headers.setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
     headers.set("x-content-type-options", "nosniff");

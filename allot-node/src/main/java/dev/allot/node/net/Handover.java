@@ -21,19 +21,22 @@ import java.util.function.Function;
  */
 final class Handover extends ChannelInboundHandlerAdapter {
   private final NettyLoop destination;
+  private final StreamLinks streams;
   private final PeerId self;
   private final Function<Channel, PeerConnection> newConnection;
   private final Consumer<Throwable> onFailure;
   private final List<Object> early = new ArrayList<>();
   private boolean settled;
 
-  /** Exactly one of the two functions is called, on the destination. */
+  /** Exactly one of the two functions is called, on the destination, unless it is a stream. */
   Handover(
       NettyLoop destination,
+      StreamLinks streams,
       PeerId self,
       Function<Channel, PeerConnection> newConnection,
       Consumer<Throwable> onFailure) {
     this.destination = destination;
+    this.streams = streams;
     this.self = self;
     this.newConnection = newConnection;
     this.onFailure = onFailure;
@@ -49,7 +52,9 @@ final class Handover extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && !settled) {
       settled = true;
-      if (handshake.isSuccess()) {
+      if (handshake.isSuccess() && StreamLinks.isStream(context.channel())) {
+        context.executor().execute(() -> leaveToStreams(context));
+      } else if (handshake.isSuccess()) {
         context
             .writeAndFlush(Hello.from(self, Release.OWN))
             .addListener(greeting -> greeted(context, greeting));
@@ -70,6 +75,14 @@ final class Handover extends ChannelInboundHandlerAdapter {
       context.deregister().addListener(_ -> move(context));
     } else {
       fail(context, greeting.cause());
+    }
+  }
+
+  private void leaveToStreams(ChannelHandlerContext context) {
+    if (context.channel().isActive()) {
+      context.deregister().addListener(_ -> streams.adopt(context, early));
+    } else {
+      fail(context, new ClosedChannelException());
     }
   }
 

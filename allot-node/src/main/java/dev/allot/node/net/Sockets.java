@@ -52,6 +52,7 @@ public final class Sockets {
   private final InetSocketAddress local;
   private final EventLoopGroup handshakes;
   private final Executor resolvers = Threads.onDemand("resolve", 4);
+  final StreamLinks streams;
 
   Sockets(NettyLoop loop, PeerTls tls, Address listen, Supplier<PeerId> self) throws IOException {
     this.self = self;
@@ -60,6 +61,7 @@ public final class Sockets {
     this.listen = listen;
     this.local = resolve(listen);
     this.handshakes = Threads.eventLoop("handshake");
+    this.streams = new StreamLinks(tls, local.getAddress(), resolvers);
   }
 
   /** Looks the host up, which may block. */
@@ -97,7 +99,11 @@ public final class Sockets {
           String caller = caller(channel);
           var handover =
               new Handover(
-                  loop, self.get(), newConnection, cause -> onFailure.accept(caller, cause));
+                  loop,
+                  streams,
+                  self.get(),
+                  newConnection,
+                  cause -> onFailure.accept(caller, cause));
           SslHandler handler = tls.asServer(channel);
           callers.add(channel, handler.handshakeFuture());
           secure(channel, handler, handover);
@@ -113,7 +119,7 @@ public final class Sockets {
             secure(
                 channel,
                 tls.asClient(channel),
-                new Handover(loop, self.get(), newConnection, onFailure)),
+                new Handover(loop, streams, self.get(), newConnection, onFailure)),
         onFailure);
   }
 
@@ -164,6 +170,7 @@ public final class Sockets {
 
   void close() {
     Threads.stop(handshakes);
+    streams.close();
   }
 
   /** The far end has turned a connection down, so no process listens there. */

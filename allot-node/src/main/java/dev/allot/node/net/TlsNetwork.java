@@ -99,6 +99,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
         channel -> track(new PeerConnection(channel, events, self, null)), this::explain);
   }
 
+  /** Any thread may use them. */
+  public StreamLinks streams() {
+    return sockets.streams;
+  }
+
   public void start(Listener newListener) {
     listener = newListener;
     loop.closeEveryTurnWith(this::flush);

@@ -1,6 +1,8 @@
 package dev.allot.node.tls;
 
+import dev.allot.api.ExecFrame;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -20,10 +22,19 @@ import javax.net.ssl.SSLException;
 public final class PeerTls {
   private static final AttributeKey<List<Identity>> ACCEPTED = AttributeKey.valueOf("accepted");
 
+  /** A link for messages names no protocol, as those of earlier releases do not. */
+  private static final ApplicationProtocolConfig STREAMS =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ExecFrame.PROTOCOL);
+
   private final Supplier<List<Identity>> keys;
   private Contexts contexts;
 
-  private record Contexts(List<Identity> keys, SslContext server, SslContext client) {}
+  private record Contexts(
+      List<Identity> keys, SslContext server, SslContext client, SslContext streams) {}
 
   /** The keys may change at any time. */
   public PeerTls(Supplier<List<Identity>> keys) {
@@ -37,6 +48,11 @@ public final class PeerTls {
 
   public SslHandler asClient(Channel channel) {
     return contextsFor(channel).client().newHandler(channel.alloc());
+  }
+
+  /** For a connection that carries a command's streams, and no messages. */
+  public SslHandler asStreamClient(Channel channel) {
+    return contextsFor(channel).streams().newHandler(channel.alloc());
   }
 
   /** Whether the other end may have got in with a key that has since been retired. */
@@ -62,7 +78,11 @@ public final class PeerTls {
         SslContextBuilder.forClient()
             .keyManager(own.key(), own.certificate())
             .endpointIdentificationAlgorithm(null);
-    return new Contexts(keys, accepting(keys, server), accepting(keys, client));
+    return new Contexts(
+        keys,
+        accepting(keys, server.applicationProtocolConfig(STREAMS)),
+        accepting(keys, client),
+        accepting(keys, client.applicationProtocolConfig(STREAMS)));
   }
 
   /** Peers trust exactly the pool's own certificates, so names and dates play no part. */

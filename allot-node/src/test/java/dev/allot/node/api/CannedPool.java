@@ -6,6 +6,7 @@ import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Charges;
 import dev.allot.api.Demand;
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -45,6 +46,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.GossipSummary;
@@ -294,6 +296,11 @@ final class CannedPool implements PoolApi {
   @Override
   public void requeue(String id, int attempt, Reply<Task> reply) {
     reply.ok(TASK);
+  }
+
+  @Override
+  public void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply) {
+    reply.fail(new ApiError(ApiError.Code.CONFLICT, "id: task " + id + " is not running"));
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -67,7 +68,8 @@ final class TestServer implements AutoCloseable {
             () -> List.of("secret"),
             Sealer.NONE,
             new FileRoutes(files),
-            new ImageTags(Registries.ANONYMOUS));
+            new ImageTags(Registries.ANONYMOUS),
+            new ExecRoutes(_ -> new CompletableFuture<>()));
     var served = Stream.concat(routes.stream(), Page.routes().stream()).toList();
     server =
         new HttpServer(

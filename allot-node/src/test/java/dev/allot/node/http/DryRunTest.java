@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.env.Sealer;
 import dev.allot.exec.image.Registries;
 import dev.allot.log.Log;
+import dev.allot.node.api.ExecRoutes;
 import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Metrics;
 import dev.allot.node.api.Routes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class DryRunTest {
@@ -28,7 +30,8 @@ class DryRunTest {
             List::of,
             Sealer.NONE,
             new FileRoutes(null),
-            new ImageTags(Registries.ANONYMOUS));
+            new ImageTags(Registries.ANONYMOUS),
+            new ExecRoutes(_ -> new CompletableFuture<>()));
 
     String reply = DryRun.submitJobs(routes, new Log(logged::add));
 

@@ -43,7 +43,7 @@ class HandoverTest {
       Stuck tls = new Stuck();
       var handover =
           new Handover(
-              loop,
+              loop, /* streams= */ null,
               PeerId.ANY,
               _ -> {
                 throw new AssertionError("it is closed");

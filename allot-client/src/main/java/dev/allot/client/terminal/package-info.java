@@ -1,0 +1,2 @@
+/** Connects a command inside a task to this process's own terminal and signals. */
+package dev.allot.client.terminal;
