@@ -158,6 +158,38 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Task"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/tasks/{id}/exec:
+    post:
+      operationId: exec
+      summary: Run a command inside a running task.
+      description: >-
+        The request needs the header `Upgrade: allot-exec`. Nothing runs until the client sends a
+        start frame, so it is safe to repeat. docs/http.md describes the frames.
+      parameters:
+        - $ref: "#/components/parameters/id"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [command]
+              properties:
+                command: {type: array, items: {type: string}, minItems: 1}
+                env: {type: object, additionalProperties: {type: string}}
+                cwd: {type: string}
+                terminal:
+                  type: object
+                  additionalProperties: false
+                  required: [rows, columns]
+                  properties:
+                    rows: {type: integer, minimum: 1, maximum: 65535}
+                    columns: {type: integer, minimum: 1, maximum: 65535}
+      responses:
+        "101":
+          description: The connection now carries the command's frames.
+        default: {$ref: "#/components/responses/Failure"}
   /v1/tasks/{id}/why:
     get:
       operationId: why

@@ -221,7 +221,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       background.execute(
           () -> {
             Exit exit = execute(run, true);
-            run.entrance().close();
+            run.entrance().shut();
             runs.remove(run);
             if (run.endedWithin(BRIEF_NANOS)) {
               briefEndAtNanos = System.nanoTime();

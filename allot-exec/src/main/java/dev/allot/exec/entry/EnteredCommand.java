@@ -163,14 +163,12 @@ public final class EnteredCommand {
     }
   }
 
-  /** Returns when no process is left, with whether the command itself had to be killed. */
+  /** Returns when no process is left, with whether the command was killed with its task. */
   private boolean follow(Keeper keeper, Descriptor event) throws IOException {
     boolean killed = false;
     while (keeper.stage() != Keeper.Stage.EMPTY) {
-      boolean over = keeper.stage() == Keeper.Stage.ENDED;
-      boolean ending = over || abandoned || taskEnded;
+      boolean ending = keeper.stage() == Keeper.Stage.ENDED || abandoned || taskEnded;
       if (ending) {
-        killed |= !over;
         keeper.kill();
       } else if (keeper.stage() == Keeper.Stage.RUNNING) {
         steer(keeper);
@@ -193,6 +191,8 @@ public final class EnteredCommand {
         keeper.receive();
         if (keeper.stage() == Keeper.Stage.RUNNING && keeper.refusal() == null) {
           listener.began();
+        } else if (keeper.stage() == Keeper.Stage.ENDED) {
+          killed = taskEnded && keeper.code() == Spawn.KILLED;
         }
       }
       if ((ready & 4) != 0) {
@@ -202,8 +202,7 @@ public final class EnteredCommand {
         var _ = passOn(Output.Stream.STDERR);
       }
     }
-    // One that had just ended by itself keeps its code.
-    return killed && keeper.code() == Spawn.KILLED;
+    return killed;
   }
 
   private void steer(Keeper keeper) {

@@ -113,16 +113,21 @@ public final class Entrance {
     cpuMicros += micros;
   }
 
-  /** Kills what has entered, and waits for that. Their clients may still be reading afterwards. */
+  /** Lets nothing more in, and begins to kill what has entered. It does not block. */
+  public synchronized void shut() {
+    closed = true;
+    tickets.clear();
+    entered.forEach(EnteredCommand::taskEnded);
+    notifyAll();
+  }
+
+  /** Also waits for those processes to end. Their clients may still be reading afterwards. */
   public void close() {
     List<EnteredCommand> inside;
     synchronized (this) {
-      inside = closed ? List.of() : List.copyOf(entered);
-      closed = true;
-      tickets.clear();
-      notifyAll();
+      shut();
+      inside = List.copyOf(entered);
     }
-    inside.forEach(EnteredCommand::taskEnded);
     long untilNanos = System.nanoTime() + KILL_PATIENCE.toNanos();
     for (EnteredCommand command : inside) {
       var _ =

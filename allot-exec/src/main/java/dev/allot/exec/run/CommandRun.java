@@ -104,6 +104,7 @@ public final class CommandRun implements Runner.Run {
 
   @Override
   public void kill() {
+    entrance.shut();
     desired.kill();
   }
 

@@ -9,6 +9,7 @@ import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.entry.Visitor;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.limit.Cgroup;
@@ -353,6 +354,17 @@ class ImageTest extends RunnerCase {
             """
                 .formatted(nested));
     TestRunner.assertEnded(run("echo ran"), 0, "ran\n");
+  }
+
+  @Test
+  void aFurtherCommandHasTheImageAndTheTasksFiles() {
+    TestRunner.Started task =
+        peer.start(request("ls / >/tmp/list; : >begun; until [ -e stop ]; do sleep 0.02; done"));
+    String compare = "until [ -e begun ]; do sleep 0.02; done; ls /; echo; cat /tmp/list";
+    String[] lists = Visitor.sh(peer, task, compare).end.join().out().split("\n\n", -1);
+    assertThat(lists[0] + "\n").isEqualTo(lists[1]).doesNotContain("home");
+    var _ = Visitor.sh(peer, task, ": >stop");
+    assertThat(task.exit().join().code()).isZero();
   }
 
   private static void assertRefused(Runner.Exit exit, String cause) {

@@ -49,6 +49,7 @@ class OpenApiTest {
           Map.entry("cancelJob", "{\"lane\": \"a\", \"job\": \"j\"}"),
           Map.entry("addToken", "{\"name\": \"ci\", \"lane\": \"a\"}"),
           Map.entry("signal", "{\"signal\": \"USR1\"}"),
+          Map.entry("exec", "{\"command\": [\"true\"]}"),
           Map.entry("requeue", "{\"attempt\": 1}"),
           Map.entry("init", LANES),
           Map.entry("backupSaved", "{\"with_files\": true}"),
@@ -156,11 +157,18 @@ class OpenApiTest {
       }
 
       HttpResponse<String> served = server.send(method, path, TestServer.OPERATOR, body);
-      assertThat(served.statusCode()).as(path).isEqualTo(200);
-      String type = served.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
-      assertThat(follow(operation.at("/responses/200")).get("content").has(type)).isTrue();
-      if (type.equals("application/json")) {
-        assertFits(operation.at("/responses/200"), served.body());
+      if (operation.at("/responses").has("101")) {
+        // This client cannot ask for the other protocol.
+        assertThat(served.statusCode()).as(path).isEqualTo(400);
+        assertThat(served.body()).contains("needs the header `Upgrade");
+      } else {
+        assertThat(served.statusCode()).as(path).isEqualTo(200);
+        String type =
+            served.headers().firstValue("Content-Type").orElseThrow().replaceAll(";.*", "");
+        assertThat(follow(operation.at("/responses/200")).get("content").has(type)).isTrue();
+        if (type.equals("application/json")) {
+          assertFits(operation.at("/responses/200"), served.body());
+        }
       }
 
       for (String token : Arrays.asList(null, "wrong")) {

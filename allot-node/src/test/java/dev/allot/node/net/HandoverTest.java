@@ -43,7 +43,8 @@ class HandoverTest {
       Stuck tls = new Stuck();
       var handover =
           new Handover(
-              loop, /* streams= */ null,
+              loop,
+              /* streams= */ null,
               PeerId.ANY,
               _ -> {
                 throw new AssertionError("it is closed");
