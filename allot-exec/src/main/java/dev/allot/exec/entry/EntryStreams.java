@@ -25,6 +25,7 @@ final class EntryStreams implements AutoCloseable {
   private final Map<Output.Stream, Descriptor> outputs = new EnumMap<>(Output.Stream.class);
   private @Nullable Descriptor input;
   private @Nullable Descriptor terminal;
+  private boolean inLine;
 
   /** Makes the streams, and starts the command on them. */
   void start(Keeper keeper, ExecRequest.@Nullable WindowSize size, UnixAccount account)
@@ -75,6 +76,10 @@ final class EntryStreams implements AutoCloseable {
     try {
       if (input != null) {
         input.writeSome(bytes);
+        if (bytes.position() > 0) {
+          byte last = bytes.get(bytes.position() - 1);
+          inLine = last != '\n' && last != '\r' && last != CTRL_D;
+        }
       }
     } catch (IOException _) {
       input = null;
@@ -84,9 +89,11 @@ final class EntryStreams implements AutoCloseable {
   /** Returns false if it must be tried again. A terminal's input has no end but this key. */
   boolean endInput() {
     if (terminal != null) {
+      // Within a line, the key only ends that line.
+      boolean endsInput = !inLine;
       ByteBuffer key = ByteBuffer.wrap(new byte[] {CTRL_D});
       write(key);
-      return !key.hasRemaining();
+      return endsInput && !key.hasRemaining();
     }
     if (input != null) {
       input.close();

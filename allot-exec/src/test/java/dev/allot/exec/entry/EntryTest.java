@@ -214,6 +214,16 @@ class EntryTest {
     }
 
     @Test
+    void aTerminalsInputEndsEvenWithinALine() {
+      var size = new ExecRequest.WindowSize(24, 80);
+      var request = new ExecRequest(List.of("wc", "-c"), null, null, size);
+      Visitor visitor = new Visitor().enter(peer, begin(), request);
+      visitor.type("abc");
+      visitor.type("");
+      assertThat(visitor.end.join().out()).isEqualTo("abc3\r\n");
+    }
+
+    @Test
     void itIsSuspendedWithItsTask() throws InterruptedException {
       TestRunner.Started task = begin();
       Visitor visitor = sh(task, "while :; do echo; sleep 0.01; done");
