@@ -1499,6 +1499,11 @@ components:
         position: {type: integer, description: "Its place in its job, if its request gave one."}
         job_id: {type: integer, description: The id of its job.}
         tags: {type: object, additionalProperties: {type: string}, description: Those of its request.}
+        cpu_ms: {type: integer, description: "The CPU time of a running command so far. This and the next four are given only where one task is read with no `wait`, and its peer answers within 0.5 s."}
+        memory_mb: {type: integer, description: "What it holds now, without caches."}
+        peak_memory_mb: {type: integer, description: The most that it was seen to hold.}
+        slots: {type: integer, description: Those that it takes on its peer.}
+        memory_limit_mb: {type: integer, description: Its limit there.}
         send: {type: array, items: {type: string}, description: "As in its request, and the set that holds its image, while it is unfinished."}
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "As in its request, while it is unfinished."}
     JobInput:

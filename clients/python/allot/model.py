@@ -246,7 +246,8 @@ class Task:
 
     `request` is kept for a task that did not succeed, so that it can be sent again. `speed`,
     `host` and `started_at_ms` are those of a running task. `cause` says why a task waits, and is
-    given only by `Client.tasks`.
+    given only by `Client.tasks`. `cpu_ms` and the fields after it are a running command's use so
+    far, beside what it was given, and come only from `Client.task`.
     """
 
     id: str
@@ -272,6 +273,11 @@ class Task:
     job_id: int | None = None
     tags: Mapping[str, str] | None = None
     position: int | None = None
+    cpu_ms: int | None = None
+    memory_mb: int | None = None
+    peak_memory_mb: int | None = None
+    slots: int | None = None
+    memory_limit_mb: int | None = None
 
     @property
     def item(self) -> int | None:

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobId the id of its job; null if it has none, or was accepted before data format 5
  * @param send as in its request, and the set that holds its image, while it is unfinished
  * @param inputFrom as in its request, while it is unfinished
+ * @param cpuMs this and the rest are a running task's {@link Use}, where it is read by itself
  */
 public record Task(
     String id,
@@ -49,11 +50,84 @@ public record Task(
     @Nullable Long jobId,
     @Nullable Map<String, String> tags,
     @Nullable List<String> send,
-    @Nullable List<JobInput> inputFrom) {
+    @Nullable List<JobInput> inputFrom,
+    @Since(7) @Nullable Long cpuMs,
+    @Since(7) @Nullable Long memoryMb,
+    @Since(7) @Nullable Long peakMemoryMb,
+    @Since(7) @Nullable Integer slots,
+    @Since(7) @Nullable Long memoryLimitMb) {
   /** Starts the reason of a task that was not needed. */
   public static final String SKIPPED = "skipped: ";
 
   private static final Pattern ITEM = Pattern.compile("[0-9]{1,18}");
+
+  /**
+   * What a running attempt has used, beside what it was given.
+   *
+   * @param memoryMb all that it holds but the caches
+   */
+  @Since(7)
+  public record Use(long cpuMs, long memoryMb, long peakMemoryMb, int slots, long memoryLimitMb) {}
+
+  /** As a shard knows it. */
+  public Task(
+      String id,
+      @Nullable String key,
+      String lane,
+      State state,
+      long acceptedAtMs,
+      int attempts,
+      @Nullable Result result,
+      @Nullable String job,
+      @Nullable List<String> peers,
+      @Nullable TaskRequest request,
+      @Nullable Boolean suspended,
+      @Nullable Double speed,
+      @Nullable String command,
+      @Nullable String submitter,
+      @Nullable String host,
+      @Nullable Long startedAtMs,
+      @Nullable List<Attempt> earlierAttempts,
+      @Nullable String stdoutFile,
+      @Nullable String stderrFile,
+      Explanation.@Nullable Cause cause,
+      @Nullable Long position,
+      @Nullable Long jobId,
+      @Nullable Map<String, String> tags,
+      @Nullable List<String> send,
+      @Nullable List<JobInput> inputFrom) {
+    this(
+        id,
+        key,
+        lane,
+        state,
+        acceptedAtMs,
+        attempts,
+        result,
+        job,
+        peers,
+        request,
+        suspended,
+        speed,
+        command,
+        submitter,
+        host,
+        startedAtMs,
+        earlierAttempts,
+        stdoutFile,
+        stderrFile,
+        cause,
+        position,
+        jobId,
+        tags,
+        send,
+        inputFrom,
+        null,
+        null,
+        null,
+        null,
+        null);
+  }
 
   public Task(
       String id,
@@ -121,14 +195,19 @@ public record Task(
   }
 
   public Task withRequest(@Nullable TaskRequest shown) {
-    return with(shown, cause);
+    return with(shown, cause, null);
   }
 
   public Task withCause(Explanation.Cause why) {
-    return with(request, why);
+    return with(request, why, null);
   }
 
-  private Task with(@Nullable TaskRequest shown, Explanation.@Nullable Cause why) {
+  public Task withUse(Use use) {
+    return with(request, cause, use);
+  }
+
+  private Task with(
+      @Nullable TaskRequest shown, Explanation.@Nullable Cause why, @Nullable Use use) {
     return new Task(
         id,
         key,
@@ -154,7 +233,12 @@ public record Task(
         jobId,
         tags,
         send,
-        inputFrom);
+        inputFrom,
+        use == null ? cpuMs : Long.valueOf(use.cpuMs()),
+        use == null ? memoryMb : Long.valueOf(use.memoryMb()),
+        use == null ? peakMemoryMb : Long.valueOf(use.peakMemoryMb()),
+        use == null ? slots : Integer.valueOf(use.slots()),
+        use == null ? memoryLimitMb : Long.valueOf(use.memoryLimitMb()));
   }
 
   /** Every state but waiting and running is final. */

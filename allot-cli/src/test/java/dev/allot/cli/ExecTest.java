@@ -1,6 +1,7 @@
 package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ExecRequest;
@@ -110,6 +111,20 @@ class ExecTest {
     assertThat(inside.get().exitCode()).isEqualTo(125);
     shell.ok("exec " + own + " -- flock held true");
     client.cancel(own);
+  }
+
+  @Test
+  void aRunningTaskShowsWhatItHasUsed() throws Exception {
+    String script =
+        "(ulimit -t 1; while :; do :; done); head -c 60M /dev/zero | tail -n 1 | sleep 300";
+    String hungry = running(shell.ok("submit --lane a --slots 2 --memory 200M -- sh -c", script));
+    await(() -> requireNonNullElse(client.task(hungry).memoryMb(), 0L) >= 60);
+    await(() -> client.task(hungry).cpuMs() >= 900);
+    assertThat(shell.ok("task", hungry))
+        .containsPattern("slots +2\n")
+        .containsPattern("\nmemory +6\\d of 200 MiB")
+        .containsPattern("peak memory +6\\d MiB");
+    assertThat(client.cancel(hungry).memoryMb()).isNull();
   }
 
   @Test

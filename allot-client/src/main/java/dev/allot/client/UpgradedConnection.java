@@ -1,6 +1,7 @@
 package dev.allot.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -56,8 +57,9 @@ final class UpgradedConnection implements AutoCloseable {
       plain.connect(new InetSocketAddress(url.getHost(), port), (int) limit.toMillis());
       plain.setSoTimeout((int) limit.toMillis());
       plain.setTcpNoDelay(true);
-      boolean secure = tls != null && "https".equals(peer.getScheme());
-      return new UpgradedConnection(peer, plain, secure ? secure(plain, peer, port, tls) : plain);
+      boolean secure = "https".equals(peer.getScheme());
+      Socket outer = secure ? secure(plain, peer, port, requireNonNull(tls)) : plain;
+      return new UpgradedConnection(peer, plain, outer);
     } catch (IOException e) {
       plain.close();
       throw e;

@@ -54,6 +54,10 @@ public sealed interface CallMessage extends Message {
   record EnterRun(long id, String task, int attempt, ExecRequest request, Sender caller)
       implements CallMessage {}
 
+  /** Asks a worker what an attempt has used so far. */
+  @Since(7)
+  record ReadUse(long id, String task, int attempt) implements CallMessage {}
+
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}
 

@@ -205,6 +205,10 @@ public sealed interface Response {
   record RunEntered(@Nullable ApiError refusal, String ticket, int lane, Address address)
       implements Response {}
 
+  /** Null unless the attempt's command is running there. */
+  @Since(7)
+  record UseRead(Task.@Nullable Use use) implements Response {}
+
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}
 }

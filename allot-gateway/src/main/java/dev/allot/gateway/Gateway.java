@@ -75,6 +75,7 @@ import dev.allot.gateway.task.OutputReader;
 import dev.allot.gateway.task.RunCalls;
 import dev.allot.gateway.task.TaskCalls;
 import dev.allot.gateway.task.TaskLister;
+import dev.allot.gateway.task.UseReader;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.membership.Membership;
@@ -105,6 +106,7 @@ public final class Gateway {
   private final OutputReader output;
   private final RunCalls runs;
   private final EntryCalls entries;
+  private final UseReader uses;
   private final TaskLister lister;
   private final ChargeReader charges;
   private final JobCalls jobs;
@@ -147,6 +149,7 @@ public final class Gateway {
     feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(whole, rpc, tasks);
     runs = new RunCalls(rpc, tasks);
+    uses = new UseReader(router, rpc);
     entries = new EntryCalls(rpc, fresh, tasks, runs);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
     charges = new ChargeReader(context.loop(), router, rpc, fresh);
@@ -229,6 +232,10 @@ public final class Gateway {
   public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().poolConfig());
     runs.requeue(id, attempt, stamps.next(condition), reply);
+  }
+
+  public void addUse(Task task, Reply<Task> reply) {
+    uses.addUse(task, reply);
   }
 
   public void enter(

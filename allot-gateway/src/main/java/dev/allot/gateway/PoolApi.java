@@ -86,6 +86,9 @@ public interface PoolApi {
   /** Answers once the audit log has the entry. Nothing runs until the pass is used. */
   void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply);
 
+  /** For a task that the caller has just read. Adds its use so far, if its worker tells that. */
+  void addUse(Task task, Reply<Task> reply);
+
   void why(String id, Reply<Explanation> reply);
 
   /** The lane whose files the caller may read, or also add to. */

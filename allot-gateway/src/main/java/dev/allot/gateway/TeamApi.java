@@ -177,6 +177,11 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
+  public void addUse(Task task, Reply<Task> reply) {
+    ifOwn(task, reply, _ -> pool.addUse(task, reply));
+  }
+
+  @Override
   public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
     if ((!write || mayChange(reply)) && allowed(lane, "lane", reply)) {
       pool.fileLane(lane, write, reply);

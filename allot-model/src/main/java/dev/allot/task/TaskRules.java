@@ -154,7 +154,6 @@ public final class TaskRules {
     return null;
   }
 
-  /** Throws {@link ApiException} if it cannot be sent. */
   /** Its words, variables and folder have the bounds of a task's. */
   public static void check(ExecRequest exec) {
     TaskRequest asTask =
@@ -174,6 +173,7 @@ public final class TaskRules {
     }
   }
 
+  /** Throws {@link ApiException} if it cannot be sent. */
   public static void check(TaskSignal signal) {
     String problem = signalProblem("", signal);
     if (problem != null) {

@@ -186,6 +186,10 @@ final class Duties {
                               call.stamp(), AuditAction.TASK_REQUEUE, lane, call.task(), "")));
       case CallMessage.EnterRun call ->
           router.send(from, new CallMessage.Answer(call.id(), admit(call)));
+      case CallMessage.ReadUse call -> {
+        var used = new Response.UseRead(worker.controls().useOf(call.task(), call.attempt()));
+        router.send(from, new CallMessage.Answer(call.id(), used));
+      }
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));
       case CallMessage.ReadView read -> answer(() -> rpcServer.receive(from, read));

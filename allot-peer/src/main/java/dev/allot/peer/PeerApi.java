@@ -162,6 +162,11 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
+  public void addUse(Task task, Reply<Task> reply) {
+    serve(reply, (gateway, once) -> gateway.addUse(task, once));
+  }
+
+  @Override
   public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
     serve(reply, (gateway, once) -> gateway.fileLane(lane, once));
   }

@@ -4,6 +4,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Sender;
+import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
 import dev.allot.task.TaskId;
@@ -89,6 +90,12 @@ public final class RunControls {
           : new ApiException(ApiError.Code.CONFLICT, "id: the task is a sleep, and has no process");
     }
     return new Admission(process.admit(request), execution.assignment.team().lane());
+  }
+
+  public Task.@Nullable Use useOf(String task, int attempt) {
+    Execution execution = find(task, attempt);
+    Runner.Run process = execution == null ? null : execution.run().process();
+    return process == null ? null : process.use();
   }
 
   private @Nullable Execution find(String task, int attempt) {

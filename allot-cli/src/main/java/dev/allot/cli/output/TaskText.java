@@ -1,5 +1,6 @@
 package dev.allot.cli.output;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Attempt;
@@ -56,6 +57,7 @@ public final class TaskText {
           result.peakMemoryMb() == null ? null : Text.count(result.peakMemoryMb()) + " MiB");
       table.add("charged", Text.seconds(result.chargedMs()) + " slot-seconds");
     }
+    addUse(task, table);
     table.addUnlessNull("stdout file", task.stdoutFile());
     table.addUnlessNull("stderr file", task.stderrFile());
     table.addUnlessNull("output", absentOutput(task));
@@ -72,6 +74,20 @@ public final class TaskText {
       out.println();
       out.println("Standard error:");
       out.println(Text.printableLines(result.stderr()));
+    }
+  }
+
+  private static void addUse(Task task, Table table) {
+    if (task.cpuMs() != null) {
+      table.add("slots", requireNonNull(task.slots()));
+      table.add("cpu", Text.seconds(task.cpuMs()) + " seconds");
+      table.add(
+          "memory",
+          "%s of %s MiB"
+              .formatted(
+                  Text.count(requireNonNull(task.memoryMb())),
+                  Text.count(requireNonNull(task.memoryLimitMb()))));
+      table.add("peak memory", Text.count(requireNonNull(task.peakMemoryMb())) + " MiB");
     }
   }
 

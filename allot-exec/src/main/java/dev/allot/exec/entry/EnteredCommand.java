@@ -9,6 +9,7 @@ import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.linux.Descriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -210,7 +211,7 @@ public final class EnteredCommand {
     if (wanted != null) {
       streams.resize(wanted);
     }
-    for (Integer signal : signals) {
+    for (Integer signal : List.copyOf(signals)) {
       signals.remove(signal);
       keeper.signal(signal);
     }

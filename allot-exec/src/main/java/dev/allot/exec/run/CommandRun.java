@@ -7,6 +7,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
+import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
@@ -158,6 +159,17 @@ public final class CommandRun implements Runner.Run {
   public long memoryMb() {
     Supervision seen = supervision;
     return seen == null ? 0 : megabytes(seen.limits().heldBytes());
+  }
+
+  @Override
+  public Task.@Nullable Use use() {
+    Supervision seen = supervision;
+    if (seen == null) {
+      return null;
+    }
+    long heldMb = memoryMb();
+    long peakMb = Math.max(heldMb, megabytes(seen.limits().peakBytes()));
+    return new Task.Use(seen.cpu().usedMs(), heldMb, peakMb, launch.slots(), launch.memoryMb());
   }
 
   @Override

@@ -32,6 +32,8 @@ public final class CpuWatch {
   private int runnable;
   private volatile long keptFromCpuMs;
   private volatile long unsureMs;
+  private volatile long usedMs;
+  private long countedAtNanos;
   private long idleNanos;
 
   public CpuWatch(Cell cell, Spawn spawn, CpuShare share) {
@@ -47,12 +49,13 @@ public final class CpuWatch {
 
   public void begin() {
     lookedAtNanos = System.nanoTime();
+    countedAtNanos = lookedAtNanos;
   }
 
   /** Returns how long it can be left alone. */
   public long follow(double speed, boolean atOnce) throws IOException {
     if (!cell.groups().hasWeight()) {
-      return Long.MAX_VALUE;
+      return count(speed);
     }
     long now = System.nanoTime();
     if (atOnce || now - lookedAtNanos >= periodNanos) {
@@ -77,6 +80,16 @@ public final class CpuWatch {
       cell.groups().setIdle(!share.comesFirst(speed));
     }
     return lookedAtNanos + periodNanos - now;
+  }
+
+  /** With no weight to set, it looks only for {@link #usedMs}. */
+  private long count(double speed) throws IOException {
+    long now = System.nanoTime();
+    if (now - countedAtNanos >= LONGEST_PERIOD_NANOS) {
+      usedMs = Math.max(usedMs, look(speed).cpuMs());
+      countedAtNanos = now;
+    }
+    return countedAtNanos + LONGEST_PERIOD_NANOS - now;
   }
 
   /** A walk of its processes costs as much as a launch, and most tasks need none. */
@@ -116,6 +129,7 @@ public final class CpuWatch {
     idleNanos = totalCpuMs == cpuMs && runnable == 0 ? idleNanos + atNanos - lookedAtNanos : 0;
     lookedAtNanos = atNanos;
     cpuMs = totalCpuMs;
+    usedMs = Math.max(usedMs, totalCpuMs);
     keptFromCpuMs = share.keptFromCpuMs();
     unsureMs = share.unsureMs();
   }
@@ -123,6 +137,11 @@ public final class CpuWatch {
   /** Any thread may ask. */
   public long keptFromCpuMs() {
     return keptFromCpuMs;
+  }
+
+  /** The same. */
+  public long usedMs() {
+    return usedMs;
   }
 
   /** The same. */

@@ -40,7 +40,7 @@ public final class LimitWatch {
   private long wantedCeilingBytes = NO_CEILING;
   private long ceilingBytes = NO_CEILING;
   private long dueAtNanos = System.nanoTime() + USUAL_PERIOD_NANOS;
-  private long peakBytes;
+  private volatile long peakBytes;
   private long memoryWaitMicros;
   private boolean tripped;
   private long trippedAtNanos;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Further commands in running tasks, on real processes. */
@@ -53,6 +54,7 @@ class EntryTest {
     }
   }
 
+  @Tag("sweep")
   abstract static class Cases extends RunnerCase {
     private static final String UNTIL_TOLD = ": >begun; until [ -e stop ]; do sleep 0.02; done";
     private static final String STUBBORN = "trap '' TERM HUP; setsid sleep $1 & (sleep $1 &); ";
@@ -251,6 +253,17 @@ class EntryTest {
       TestRunner.Started task = begin();
       sh(task, "ulimit -t 1; while :; do :; done").end.join();
       assertThat(stop(task).cpuMs()).isGreaterThan(900);
+    }
+
+    @Test
+    void theTasksUseSoFarHasItsOwnAndTheCommands() throws InterruptedException {
+      TestRunner.Started task = begin(shell("a", "(ulimit -t 1; yes >/dev/null); " + UNTIL_TOLD));
+      await(() -> task.run().use().cpuMs() >= 900);
+      Visitor visitor = sh(task, "head -c 40M /dev/zero | tail -n 1 | sleep $1");
+      await(() -> task.run().use().memoryMb() >= 40);
+      visitor.command.abandon();
+      await(() -> task.run().use().memoryMb() < 20);
+      assertThat(task.run().use().peakMemoryMb()).isBetween(40L, 60L);
     }
 
     @Test

@@ -35,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +193,20 @@ final class TaskRoutes {
   private CompletableFuture<ApiResponse> task(ApiRequest request) {
     long waitMs = waitMs(request);
     return TaskNames.idIn(request)
-        .thenCompose(id -> show(request.pool(), (api, reply) -> api.task(id, waitMs, reply)));
+        .thenCompose(id -> show(request.pool(), (api, reply) -> read(api, id, waitMs, reply)));
+  }
+
+  /** Those who wait for a result have no use for the figures, and may be many. */
+  private static void read(PoolApi api, String id, long waitMs, Reply<Task> reply) {
+    Consumer<Task> measure =
+        task -> {
+          if (waitMs == 0 && task.state() == Task.State.RUNNING) {
+            api.addUse(task, reply);
+          } else {
+            reply.ok(task);
+          }
+        };
+    api.task(id, waitMs, Reply.of(measure, reply::fail));
   }
 
   private CompletableFuture<ApiResponse> cancel(ApiRequest request) {

@@ -304,6 +304,11 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
+  public void addUse(Task task, Reply<Task> reply) {
+    reply.ok(task);
+  }
+
+  @Override
   public void fileLane(String lane, boolean write, Reply<FileLane> reply) {
     reply.ok(new FileLane(lane, 1, 1 << 20, 60_000));
   }
