@@ -11,6 +11,7 @@ import dev.allot.slurm.report.Sacct;
 import dev.allot.slurm.report.Sacctmgr;
 import dev.allot.slurm.report.Sinfo;
 import dev.allot.slurm.report.Squeue;
+import dev.allot.slurm.submit.Salloc;
 import dev.allot.slurm.submit.Sbatch;
 import dev.allot.slurm.submit.Srun;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public enum SlurmTool {
   SBATCH,
   SRUN,
+  SALLOC,
   SQUEUE,
   SACCT,
   SCANCEL,
@@ -74,7 +76,8 @@ public enum SlurmTool {
   private int ofError(int usual, SlurmCaller caller) {
     return caller
         .variable("SLURM_EXIT_ERROR")
-        .filter(code -> (this == SBATCH || this == SRUN) && code.matches("\\d{1,3}"))
+        .filter(
+            code -> (this == SBATCH || this == SRUN || this == SALLOC) && code.matches("\\d{1,3}"))
         .map(Integer::valueOf)
         .filter(code -> code > 0 && code < 256)
         .orElse(usual);
@@ -84,6 +87,7 @@ public enum SlurmTool {
     return switch (this) {
       case SBATCH -> new Sbatch(caller);
       case SRUN -> new Srun(caller);
+      case SALLOC -> new Salloc(caller);
       case SQUEUE -> new Squeue(caller);
       case SACCT -> new Sacct(caller);
       case SCANCEL -> new Scancel(caller);

@@ -95,7 +95,7 @@ public final class Descriptor implements AutoCloseable {
   public static Pair pipeToWrite() throws IOException {
     Pair pipe = pair("pipe", syscall(Syscall.PIPE2, Libc.bufferAddress(), Linux.O_CLOEXEC));
     syscall(Syscall.FCNTL, pipe.far.number, F_SETFL, Linux.O_NONBLOCK);
-    return new Pair(pipe.far, pipe.near);
+    return new Pair(/* near= */ pipe.far, /* far= */ pipe.near);
   }
 
   public static Pair connection() throws IOException {

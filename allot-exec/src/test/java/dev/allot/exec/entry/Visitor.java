@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Stands in for the client of a command inside a task. */
+@SuppressWarnings("JdkObsolete") // Two threads share its buffers.
 public final class Visitor implements EnteredCommand.Listener {
   public record End(int code, String reason, String out, String err) {}
 

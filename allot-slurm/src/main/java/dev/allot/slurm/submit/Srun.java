@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Result;
 import dev.allot.api.TaskRequest;
 import dev.allot.client.OutputSink;
+import dev.allot.client.terminal.LocalTerminal;
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
@@ -26,11 +27,20 @@ import java.util.function.Supplier;
 
 /**
  * Inside a job, prints the shell code that runs a step's ranks there. Elsewhere, runs that code as
- * a job of its own, and shows its output.
+ * a job of its own, and shows its output, or enters a job for {@code --jobid} and {@code --pty}.
  */
 public final class Srun implements SlurmProgram {
   private static final int KILLED = 143;
   private static final int INPUT_NOTICE_SECONDS = 5;
+
+  /** Whatever terminal the job's own shell has. */
+  private static final String ON_OWN_TERMINAL = JobVisit.TERMINAL_STEP + "exec \"$@\"\n";
+
+  /**
+   * The shell stays, as the program may close what it inherits, and outlasts the terminal's keys.
+   */
+  private static final String HOLDING_JOB =
+      Allocation.HOLD + "trap : INT QUIT; \"$@\" 9>&-\n" + Allocation.RELEASE;
 
   private final SlurmCaller caller;
 
@@ -66,14 +76,11 @@ public final class Srun implements SlurmProgram {
             .variable(SlurmCaller.STEPS_VARIABLE)
             .filter(steps -> Files.isDirectory(Path.of(steps)))
             .flatMap(_ -> caller.variable("SLURM_JOB_ID"));
-    if (options.has("jobid") && !options.value("jobid").equals(ownJob)) {
-      throw new SlurmError(
-          "a step starts only inside its job, with that job's folder $%s; without %s, srun sends a new job"
-              .formatted(
-                  SlurmCaller.STEPS_VARIABLE, options.lastOf("jobid").orElseThrow().source()));
-    }
     if (ownJob.isEmpty()) {
-      return runAsJob(options);
+      return runFromOutside(options);
+    }
+    if (options.has("jobid") && !options.value("jobid").equals(ownJob)) {
+      throw new SlurmError("from inside a job, a step cannot start in another; use `allot exec`");
     }
     if (caller.variable(SlurmCaller.SHIMS_VARIABLE).isEmpty()) {
       throw new SlurmError("inside a job, use the srun that `allot slurm install` writes");
@@ -84,8 +91,34 @@ public final class Srun implements SlurmProgram {
             "#\nshift $(($# - "
                 + options.operands().size()
                 + "))\n"
-                + stepCode(withinJob(options), true));
+                + (options.has("pty") ? ON_OWN_TERMINAL : stepCode(withinJob(options), true)));
     return 0;
+  }
+
+  private int runFromOutside(SlurmOptions given) throws IOException {
+    Optional<String> id = given.value("jobid");
+    if (id.isPresent()
+        && !given.typed().has("jobid")
+        && !id.equals(caller.variable(Salloc.JOB_VARIABLE))) {
+      throw new SlurmError(
+          "a step starts only inside its job, with that job's folder $%s; without SLURM_JOB_ID, srun sends a new job"
+              .formatted(SlurmCaller.STEPS_VARIABLE));
+    }
+    LocalTerminal terminal = given.has("pty") ? LocalTerminal.find() : null;
+    if (given.has("pty") && terminal == null) {
+      caller.say("srun: Not using a pseudo-terminal, disregarding --pty option");
+    }
+    SlurmOptions options = given.only(each -> !each.name().equals("pty"));
+    if (id.isPresent()) {
+      var visit = new JobVisit(caller, options, JobVisit.running(caller, id.orElseThrow()));
+      return terminal == null ? visit.runStep() : visit.runOn(terminal, "exec \"$@\"\n");
+    }
+    if (terminal == null) {
+      return runAsJob(options);
+    }
+    String name = options.operands().getFirst().replaceFirst(".*/", "");
+    return Allocation.hold(
+        "srun", name, options, caller, held -> held.visit().runOn(terminal, HOLDING_JOB));
   }
 
   @Override

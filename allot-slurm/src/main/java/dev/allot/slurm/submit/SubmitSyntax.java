@@ -3,7 +3,7 @@ package dev.allot.slurm.submit;
 import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmSyntax;
 
-/** The options and variables of sbatch and srun. */
+/** The options and variables of sbatch, srun and salloc. */
 final class SubmitSyntax {
   private static final String HONOURED =
       """
@@ -25,6 +25,7 @@ final class SubmitSyntax {
                 "[SCRIPT [ARGUMENT...]]",
                 HONOURED + "array,a= no-requeue parsable requeue test-only wait,W wrap=",
                 HARMLESS + "ignore-pbs kill-on-invalid-dep= wait-all-nodes="))
+        .lacking("pty")
         .reading(
             """
             SBATCH_ACCOUNT=account SBATCH_ACCTG_FREQ=acctg-freq SBATCH_ARRAY_INX=array
@@ -56,7 +57,7 @@ final class SubmitSyntax {
     return withShared(
             SlurmSyntax.beforeProgram(
                 "PROGRAM [ARGUMENT...]",
-                HONOURED + "jobid= kill-on-bad-exit,K? label,l mpi= overlap preserve-env,E",
+                HONOURED + "jobid= kill-on-bad-exit,K? label,l mpi= overlap preserve-env,E pty",
                 HARMLESS
                     + """
                     accel-bind= bcast-exclude= compress? cpu-bind,cpu_bind= disable-status,X exact
@@ -105,6 +106,26 @@ final class SubmitSyntax {
             """);
   }
 
+  static SlurmSyntax ofSalloc() {
+    String honoured = HONOURED.replaceAll("(error,e|input,i|open-mode|output,o)=\\s", "");
+    return withShared(
+            SlurmSyntax.beforeProgram(
+                "[COMMAND [ARGUMENT...]]", honoured, HARMLESS + "bell no-bell wait-all-nodes="))
+        .lacking("kill-command,K? no-shell")
+        .reading(
+            """
+            SBATCH_ACCOUNT=account SALLOC_ACCOUNT=account SALLOC_CONSTRAINT=constraint
+            SALLOC_CPUS_PER_GPU=cpus-per-gpu/cpus-per-task SALLOC_EXCLUSIVE=exclusive SALLOC_GPUS=gpus
+            SALLOC_GPUS_PER_NODE=gpus-per-node SALLOC_GPUS_PER_TASK=gpus-per-task SALLOC_GRES=gres
+            SALLOC_IMMEDIATE=immediate SALLOC_MEM_PER_NODE=mem SALLOC_MEM_PER_CPU=mem-per-cpu
+            SALLOC_MEM_PER_GPU=mem-per-gpu SALLOC_OVERCOMMIT=overcommit SBATCH_PARTITION=partition
+            SALLOC_PARTITION=partition SALLOC_QOS=qos SALLOC_RESERVATION=reservation
+            SALLOC_SIGNAL=signal SALLOC_TIMELIMIT=time
+
+            SLURM_EXIT_ERROR
+            """);
+  }
+
   private static SlurmSyntax withShared(SlurmSyntax syntax) {
     return SlurmCluster.ignoringOthers(syntax)
         .ignoring("mail-type= mail-user=", "allot sends no mail")
@@ -127,7 +148,7 @@ final class SubmitSyntax {
         .refusing("licenses,L=", "allot counts no licences; use a lane with a cap")
         .refusing("deadline=", "a job waits until it can start")
         .refusing("container= container-image= image=", "start the container in the script")
-        .refusing("pty x11?", "a job has no terminal or display")
+        .refusing("x11?", "a job has no display")
         .lacking(
             """
             bb= bbf= bcast? reboot prolog= epilog= task-prolog= task-epilog= multi-prog export-file=

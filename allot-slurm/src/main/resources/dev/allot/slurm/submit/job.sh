@@ -16,6 +16,6 @@ export SLURM_JOB_CPUS_PER_NODE=$SLURM_CPUS_ON_NODE ALLOT_SLURM_STEPS=$TMPDIR/.sl
 [[ -z ${ALLOT_DEVICES_GPU:-} ]] || export SLURM_JOB_GPUS=$ALLOT_DEVICES_GPU
 ((ALLOT_ATTEMPT == 1)) || export SLURM_RESTART_COUNT=$((ALLOT_ATTEMPT - 1))
 # Scripts empty their temporary folder, so it lies beside the steps' own.
-command -p mkdir "$ALLOT_SLURM_STEPS" "$SLURM_TMPDIR" || exit
+command -p mkdir -p "$ALLOT_SLURM_STEPS" "$SLURM_TMPDIR" || exit
 TMPDIR=$SLURM_TMPDIR
 allot_script=$ALLOT_SLURM_STEPS/slurm_script

@@ -34,7 +34,7 @@ public final class SlurmCommand extends Subcommand {
   @Parameters(
       index = "0",
       paramLabel = "COMMAND",
-      description = "install, sbatch, srun, squeue, sacct, scancel, scontrol, sinfo or sacctmgr.")
+      description = "install, or one of Slurm's commands, such as sbatch or squeue.")
   String name;
 
   @Parameters(index = "1..*", paramLabel = "ARGUMENT", description = "As for Slurm's command.")
