@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ExecRequest;
+import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.cli.local.LocalPool;
 import dev.allot.client.AllotClient;
@@ -111,6 +112,16 @@ class ExecTest {
     assertThat(inside.get().exitCode()).isEqualTo(125);
     shell.ok("exec " + own + " -- flock held true");
     client.cancel(own);
+  }
+
+  @Test
+  void tokensOfOneAccountMayEnterEachOthersTasks() {
+    var ann = new Sender("laptop", "ann");
+    assertThat(new Sender("desktop", "ann").mayEnterTaskOf(ann)).isTrue();
+    assertThat(new Sender("laptop", "bob").mayEnterTaskOf(ann)).isFalse();
+    assertThat(new Sender("laptop", null).mayEnterTaskOf(ann)).isFalse();
+    assertThat(ann.mayEnterTaskOf(new Sender("ci", null))).isFalse();
+    assertThat(ann.mayEnterTaskOf(null)).isFalse();
   }
 
   @Test

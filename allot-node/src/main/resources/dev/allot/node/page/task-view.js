@@ -64,7 +64,8 @@ export function taskView(sources, _pool, actions) {
 
 /** @param {Task} task */
 function details(task) {
-  const { result, speed = 1 } = task;
+  const { result, speed = 1, memory_mb: heldMb, memory_limit_mb: limitMb = 0 } = task;
+  const { cpu_ms: cpuMs, peak_memory_mb: peakMb } = result ?? task;
   return facts({
     Lane: laneLink(task.lane),
     Job: jobLink(task),
@@ -78,8 +79,10 @@ function details(task) {
     Suspended: !!result?.suspended_ms && `for ${duration(result.suspended_ms)}`,
     Evicted: !!result?.evictions && counted(result.evictions, "time"),
     Charged: result && slotTime(result.charged_ms),
-    "CPU time": result?.cpu_ms !== undefined && duration(result.cpu_ms),
-    "Peak memory": result?.peak_memory_mb !== undefined && memory(result.peak_memory_mb),
+    Slots: task.slots,
+    "CPU time": cpuMs !== undefined && duration(cpuMs),
+    Memory: heldMb !== undefined && `${memory(heldMb)} of ${memory(limitMb)}`,
+    "Peak memory": peakMb !== undefined && memory(peakMb),
   });
 }
 

@@ -175,6 +175,11 @@ export interface Attempt {
 
 export interface Task {
   id: string;
+  cpu_ms?: number;
+  memory_mb?: number;
+  peak_memory_mb?: number;
+  slots?: number;
+  memory_limit_mb?: number;
   key?: string;
   lane: string;
   job?: string;
