@@ -69,7 +69,7 @@ Also tried by script on that pool: bash with job control, `top`, `pdb` and a res
 
 ## Slurm's interactive commands
 
-`srun --jobid` enters the job and calls the job's own `srun` there, so it is a step like any other. `srun --pty` and `salloc` send a job that only waits (`hold.sh`). Their entered command holds a lock, and leaves the job's exit code in a file. A minute without the lock ends the job. `salloc` enters again after a broken connection. This is more shell, and should go with `step.sh`. None of it was compared with a recording of Slurm's own commands.
+`srun --jobid` enters the job and calls the job's own `srun` there, so it is a step like any other. `srun --pty` and `salloc` send a job that only waits (`hold.sh`). Their entered command holds a lock, and leaves the job's exit code in a file. A minute without the lock ends the job. `salloc` enters again after a broken connection, and its job was still held 75 s after the called peer was killed. This is more shell, and should go with `step.sh`. None of it was compared with a recording of Slurm's own commands.
 
 ## What is missing, and where to go on
 

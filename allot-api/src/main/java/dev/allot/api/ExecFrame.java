@@ -11,6 +11,7 @@ import java.util.Arrays;
  * payload's length in four bytes, and the payload. docs/http.md describes the exchange.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
+@Since(7)
 public record ExecFrame(Kind kind, byte[] payload) {
   /** The protocol's name in HTTP's Upgrade header, and in TLS between peers. */
   public static final String PROTOCOL = "allot-exec";

@@ -156,8 +156,13 @@ class ExecTest {
         new InputStream() {
           @Override
           public int read() {
-            read.incrementAndGet();
-            return 0;
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public int read(byte[] into, int from, int length) {
+            read.addAndGet(length);
+            return length;
           }
         };
     var goOn = new CompletableFuture<Void>();

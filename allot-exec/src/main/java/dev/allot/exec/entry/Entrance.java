@@ -83,7 +83,9 @@ public final class Entrance {
     return command;
   }
 
+  /** It comes again if the launch is tried anew, in another cell. */
   public synchronized void open(Place where) {
+    closed = false;
     place = where;
     notifyAll();
   }
