@@ -22,6 +22,7 @@ class LateRequestsTest {
           Map.entry("/v1/lanes/preview", "changes nothing"),
           Map.entry("/v1/tasks", "names keys and parts"),
           Map.entry("/v1/tasks/{id}/cancel", "names a task, which never starts again"),
+          Map.entry("/v1/tasks/{id}/exec", "runs nothing until its caller says so again"),
           Map.entry("/v1/tasks/{id}/requeue", "names an attempt"),
           Map.entry("/v1/files/pieces/{digest}", "names its content"),
           Map.entry("/v1/files/sets/{digest}", "names its content"),
