@@ -12,7 +12,9 @@ import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ public final class RemoteCommand implements AutoCloseable {
 
   private final UpgradedConnection connection;
   private final Semaphore credit = new Semaphore(0);
-  private volatile boolean begun;
+  private final CountDownLatch begun = new CountDownLatch(1);
   private volatile @Nullable IOException inputFailure;
 
   RemoteCommand(UpgradedConnection connection) {
@@ -56,8 +58,8 @@ public final class RemoteCommand implements AutoCloseable {
           case STDERR -> print(frame, err);
           case CREDIT -> {
             credit.release(frame.number(0));
-            if (!begun) {
-              begun = true;
+            if (begun.getCount() > 0) {
+              begun.countDown();
               feeder.start();
             }
           }
@@ -74,9 +76,17 @@ public final class RemoteCommand implements AutoCloseable {
     }
   }
 
-  /** False while its task is still being prepared, or is suspended. */
+  /**
+   * False while its task is still being prepared, or is suspended. It waits a moment, as the news
+   * of the start may be on its way.
+   */
   public boolean hasBegun() {
-    return begun;
+    try {
+      return begun.await(2, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   /** Sends a signal, such as {@code INT}, to its process group. */
