@@ -16,6 +16,12 @@ public final class Commands {
   /** How much longer a launch takes, as on an overloaded machine. */
   public long launchDelayMicros;
 
+  /** The work in each launch that the machine does for one at a time, as on its one free core. */
+  public long launchWorkMicros;
+
+  /** Adds to that if no ended command of the lane has left a cell. */
+  public long cellWorkMicros;
+
   /** Whether a client is about to read output that has ended. */
   public boolean outputAwaited;
 

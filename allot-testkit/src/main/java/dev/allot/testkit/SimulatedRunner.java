@@ -46,12 +46,14 @@ final class SimulatedRunner implements Runner {
 
   private final Loop loop;
   private final Commands commands;
+  private final SimulatedLauncher launcher;
   private final Set<Command> live = new LinkedHashSet<>();
   private long leaseEndMicros = Long.MAX_VALUE;
 
   SimulatedRunner(Loop loop, Commands commands) {
     this.loop = loop;
     this.commands = commands;
+    launcher = new SimulatedLauncher(loop, commands);
     commands.prepared = 0;
   }
 
@@ -65,7 +67,20 @@ final class SimulatedRunner implements Runner {
     run.launch = launch;
     live.add(run);
     run.advance(preparedMicros);
-    commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
+    run.launching = commands.launchWorkMicros > 0;
+    if (run.launching) {
+      launcher.add(
+          launch,
+          () ->
+              run.change(
+                  () -> {
+                    run.launching = false;
+                    run.beganAtMicros = loop.nowMicros() + SPAWN_MICROS - preparedMicros;
+                    commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
+                  }));
+    } else {
+      commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
+    }
     run.setSpeed(speed);
     return run;
   }
@@ -242,6 +257,7 @@ final class SimulatedRunner implements Runner {
     private boolean evicted;
     private boolean collects;
     private boolean storing;
+    private boolean launching;
     private boolean frozen;
     private boolean killed;
     private boolean ended;
@@ -365,7 +381,7 @@ final class SimulatedRunner implements Runner {
 
     /** A command that only sleeps ends on time, however it is slowed. */
     private double pace() {
-      return code == KILLED_EXIT_CODE ? 1 : frozen ? 0 : computes ? speed : 1;
+      return code == KILLED_EXIT_CODE ? 1 : frozen || launching ? 0 : computes ? speed : 1;
     }
 
     /** A command that is being killed needs no lease. */
@@ -387,7 +403,7 @@ final class SimulatedRunner implements Runner {
     }
 
     private double keptSinceChangeMicros() {
-      return frozen ? 0 : ranSinceChangeMicros() * (1 - pace());
+      return frozen || launching ? 0 : ranSinceChangeMicros() * (1 - pace());
     }
 
     /** A process goes on while its peer is stopped, so what remains may be negative. */
@@ -428,6 +444,7 @@ final class SimulatedRunner implements Runner {
       }
       ended = true;
       live.remove(this);
+      launcher.ended(requireNonNull(launch));
       if (diesOfSignal) {
         onVacated.run();
         loop.afterMicros(DOUBT_MICROS, () -> report(TERMINATED_EXIT_CODE, DOUBT_MICROS));
