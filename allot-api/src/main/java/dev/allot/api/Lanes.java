@@ -44,6 +44,8 @@ public record Lanes(
    * @param preemptible the tasks under it may be evicted, unless a lane below says otherwise
    * @param fileQuota the most that each lane under it keeps in the file store, unless a lane below
    *     says otherwise, as {@link ByteSizes} reads it
+   * @param lostAfter the longest that a task under it waits for its silent worker, unless a lane
+   *     below says otherwise, as {@link Times} reads it
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
@@ -58,7 +60,8 @@ public record Lanes(
       @Nullable String timeLimit,
       @Nullable Boolean suspend,
       @Nullable Boolean preemptible,
-      @Nullable String fileQuota) {
+      @Nullable String fileQuota,
+@Since(7) @Nullable String lostAfter) {
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -66,7 +69,7 @@ public record Lanes(
         @Nullable Integer shards,
         @Nullable Map<String, Node> lanes,
         @Nullable Long maxWaiting) {
-      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null, null);
+      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null, null, null);
     }
 
     public Node(
@@ -119,6 +122,10 @@ public record Lanes(
       return with(lanes, account, timeLimit, suspend, preemptible, size);
     }
 
+    public Node withLostAfter(@Nullable String time) {
+      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, suspend, preemptible, fileQuota, time);
+    }
+
     private Node with(
         @Nullable Map<String, Node> below,
         @Nullable String runAs,
@@ -127,7 +134,7 @@ public record Lanes(
         @Nullable Boolean evictable,
         @Nullable String quota) {
       return new Node(
-          weight, cap, paused, shards, below, maxWaiting, runAs, limit, slowable, evictable, quota);
+          weight, cap, paused, shards, below, maxWaiting, runAs, limit, slowable, evictable, quota, lostAfter);
     }
 
     /** Those that are set, by their names in the lane file. */
@@ -143,6 +150,7 @@ public record Lanes(
       set.compute("suspend", (_, _) -> suspend);
       set.compute("preemptible", (_, _) -> preemptible);
       set.compute("file_quota", (_, _) -> fileQuota);
+      set.compute("lost_after", (_, _) -> lostAfter);
       return set;
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param startedAtMs when a running task's present attempt began
  * @param earlierAttempts the last few attempts that ended and gave no result, oldest first
  * @param stdoutFile the file on the peer that takes its standard output, if it named one
- * @param cause why a task waits; given only in a listing
+ * @param cause why a task waits, given only in a listing; or that a running one waits for its peer
  * @param position its place in its job, if its sender gave one
  * @param jobId the id of its job; null if it has none, or was accepted before data format 5
  * @param send as in its request, and the set that holds its image, while it is unfinished

@@ -146,6 +146,12 @@ public final class Dispatcher {
           shard.receive(word);
         }
       }
+      case OwnerMessage.Adopt request -> {
+        Shard shard = shard(request.shard());
+        if (shard != null) {
+          shard.guarded(() -> shard.adoptions().receive(from, request));
+        }
+      }
       case OwnerMessage.Spare spare -> {
         homed.hear(from, spare);
         scheduler.offered(spare.offers(), -1);

@@ -65,6 +65,10 @@ final class Explainer {
           task.state().name().toLowerCase(Locale.ROOT),
           reason == null ? "" : " (" + reason + ")");
     }
+    Explanation parked = owned.shard.adoptions().explain(ref);
+    if (parked != null) {
+      return parked;
+    }
     TaskQueue queue = owned.shard.tasks().queueOf(ref);
     Lane lane = view.poolConfig().lanes().get(queue.key().lane());
     if (queue.pausing.contains(ref) && Retries.cameTooEarly(task.earlierAttempts())) {

@@ -21,6 +21,7 @@ final class PermitPulls {
   private final Scheduling.Parts peer;
   private final Limits limits;
   private final PermitAsks asks;
+  private final PermitAsks adoptionAsks;
   private final BudgetedParts parts;
 
   PermitPulls(Scheduling.Parts peer, BudgetedParts parts) {
@@ -28,6 +29,7 @@ final class PermitPulls {
     this.parts = parts;
     limits = peer.limits();
     asks = new PermitAsks(peer.context().loop(), peer.router(), peer.scheduleRound());
+    adoptionAsks = new PermitAsks(peer.context().loop(), peer.router(), peer.scheduleRound());
   }
 
   /** The most slots that the lane's limits let the shard start now, with such tasks. */
@@ -37,6 +39,24 @@ final class PermitPulls {
       slots = Math.min(slots, limit.slotsFor(limits.usable(owned, limit)));
     }
     return slots;
+  }
+
+  /**
+   * Grants the adoptions that have permits, and asks for what the first of the others lacks under
+   * each limit. They ran once, so they go before any other shard's grants.
+   */
+  void adopt(OwnedShard owned) {
+    owned.shard.adoptions().grant(plea -> {
+      boolean covered = true;
+      for (Limit limit : limits.limitsOn(plea.lane(), plea.shape().neverSlowed())) {
+        covered &= limit.slotsFor(limits.usable(owned, limit)) >= plea.slots();
+        long lacking = limit.price(plea.slots()) - limits.unused(owned, limit);
+        if (lacking > 0) {
+          adoptionAsks.ask(owned.shard.id(), limit, new ShardLoad.PermitWant(limit.currency(), true, lacking));
+        }
+      }
+      return covered;
+    });
   }
 
   /** Asks for what the shard's grants lack. */

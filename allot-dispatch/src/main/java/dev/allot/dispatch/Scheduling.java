@@ -156,6 +156,7 @@ final class Scheduling {
   /** Starts all that can start now. The shards' batches are appended next. */
   void round() {
     peer.forEachShard(this::join);
+    peer.forEachShard(permits::adopt);
     parts.round();
     List<PassedOffer> offers = passed;
     passed = new ArrayList<>();

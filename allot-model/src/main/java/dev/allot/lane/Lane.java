@@ -1,5 +1,6 @@
 package dev.allot.lane;
 
+import dev.allot.api.Since;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     its path
  * @param preemptible its own setting; see {@link LaneTree#preemptible}
  * @param fileQuota its own setting; see {@link LaneTree#fileQuotaBytesOf}
+ * @param lostAfterMs its own setting; see {@link LaneTree#lostAfterMsOf}
  */
 public record Lane(
     int id,
@@ -53,13 +55,15 @@ public record Lane(
     CapMint capMint,
     long heldSince,
     @Nullable Boolean preemptible,
-    @Nullable String fileQuota) {
+    @Nullable String fileQuota,
+@Since(7) @Nullable Long lostAfterMs) {
 
   public static final int ROOT = 0;
   public static final int DEFAULT_SHARDS = 4;
   public static final int NO_CAP = Integer.MAX_VALUE;
   public static final long DEFAULT_MAX_WAITING = 20_000_000;
   static final String DEFAULT_FILE_QUOTA = "100G";
+  static final long DEFAULT_LOST_AFTER_MS = 300_000;
 
   /** Starts what is added to a removed lane's name when a new lane takes it. No name has one. */
   static final String FORMER = "~";
@@ -97,7 +101,8 @@ public record Lane(
         CapMint.byId(treeVersion),
         -1,
         null,
-        null);
+        null,
+null);
   }
 
   Lane closed(int newParent, String newPath, boolean nowPaused) {
@@ -121,7 +126,8 @@ public record Lane(
         capMint,
         heldSince,
         preemptible,
-        fileQuota);
+        fileQuota,
+lostAfterMs);
   }
 
   /** With new permits, minted where the last were. */
@@ -162,7 +168,8 @@ public record Lane(
         newMint,
         newHeldSince,
         preemptible,
-        fileQuota);
+        fileQuota,
+lostAfterMs);
   }
 
   /** This group, closed, with the settings of the lane that has or last had its path. */
@@ -187,7 +194,8 @@ public record Lane(
         heir.cap == NO_CAP ? CapMint.byId(treeVersion) : capMint,
         heldSince,
         heir.preemptible,
-        heir.fileQuota);
+        heir.fileQuota,
+heir.lostAfterMs);
   }
 
   /** This leaf under a group of its own path, from which it inherits every setting. */
@@ -212,7 +220,8 @@ public record Lane(
         cap == NO_CAP ? capMint : CapMint.byId(treeVersion),
         heldSince,
         null,
-        null);
+        null,
+null);
   }
 
   /**
@@ -244,7 +253,8 @@ public record Lane(
         capMint,
         heldSince,
         preemptible,
-        fileQuota);
+        fileQuota,
+lostAfterMs);
   }
 
   /** Every number of shards that it has had, rising. */

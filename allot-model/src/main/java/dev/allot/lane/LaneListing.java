@@ -105,7 +105,8 @@ final class LaneListing {
             old != null && old.cap() == cap ? old.capMint() : CapMint.byId(before.version() + 1),
             old == null ? entry.serial() : old.heldSince(),
             node.preemptible(),
-            node.fileQuota());
+            node.fileQuota(),
+LaneRules.lostAfterMs(node));
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;

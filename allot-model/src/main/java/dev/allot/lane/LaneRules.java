@@ -118,6 +118,11 @@ public final class LaneRules {
     return timeMs(node.timeLimit(), Duration.ofMillis(1), MAX_TIME_LIMIT);
   }
 
+  /** Null if the node has none, or none that is valid. */
+  static @Nullable Long lostAfterMs(Lanes.Node node) {
+    return timeMs(node.lostAfter(), Duration.ZERO, MAX_TIME_LIMIT);
+  }
+
   private static @Nullable Long timeMs(@Nullable String text, Duration least, Duration most) {
     Duration time = text == null ? null : Times.parse(text);
     boolean valid = time != null && time.compareTo(least) >= 0 && time.compareTo(most) <= 0;
@@ -178,6 +183,10 @@ public final class LaneRules {
         node.timeLimit() == null || timeLimitMs(node) != null,
         path,
         "time_limit must be a time from 1ms to 365d, with its unit, such as 90s or 1h30m");
+    require(
+        node.lostAfter() == null || lostAfterMs(node) != null,
+        path,
+        "lost_after must be 0, or a time up to 365d with its unit, such as 90s or 1h30m");
     require(
         node.isLeaf() || (node.shards() == null && node.maxWaiting() == null),
         path,

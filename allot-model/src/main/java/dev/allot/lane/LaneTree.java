@@ -130,7 +130,7 @@ public final class LaneTree {
             CapMint.byId(0),
             0,
             null,
-            null);
+            null,null);
     return new LaneTree(new Stored(0, List.of(root), 1, 0, List.of()));
   }
 
@@ -383,6 +383,12 @@ public final class LaneTree {
     return requireNonNull(ByteSizes.parse(quota == null ? Lane.DEFAULT_FILE_QUOTA : quota));
   }
 
+  /** The longest that a task waits for its silent worker, as the lane or the nearest group says. */
+  public long lostAfterMsOf(int id) {
+    Long ms = inherited(id, Lane::lostAfterMs);
+    return ms == null ? Lane.DEFAULT_LOST_AFTER_MS : ms;
+  }
+
   private <T> @Nullable T inherited(int id, Function<Lane, @Nullable T> setting) {
     T own = setting.apply(get(id));
     return own != null || id == Lane.ROOT ? own : inherited(get(id).parent(), setting);
@@ -432,7 +438,8 @@ public final class LaneTree {
         lane.timeLimitMs() == null ? null : Times.format(lane.timeLimitMs()),
         lane.neverSlowed() ? false : null,
         lane.preemptible(),
-        lane.fileQuota());
+        lane.fileQuota(),
+lane.lostAfterMs() == null ? null : Times.format(lane.lostAfterMs()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.ledger;
 
+import java.util.function.LongSupplier;
 import dev.allot.lane.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Purse {
   public static final long FIRST_ALLOWANCE_MS = 2 * DEPOSIT_MS;
 
   private final Ledger ledger;
+  private final LongSupplier reservedMs;
   private final Account root;
   private final Ledger.Flow deposits;
   private final Ledger.Flow refunds;
@@ -34,6 +36,12 @@ public final class Purse {
   private final List<Ledger.Flow> up = new ArrayList<>();
 
   public Purse(Ledger ledger, int shard, int laneId) {
+    this(ledger, shard, laneId, () -> 0);
+  }
+
+  /** It never draws on the root's last {@code reservedMs}. */
+  public Purse(Ledger ledger, int shard, int laneId, LongSupplier reservedMs) {
+    this.reservedMs = reservedMs;
     this.ledger = ledger;
     root = Account.root(shard);
     Account lane = Account.of(Account.Kind.LANE, shard, laneId);
@@ -64,7 +72,7 @@ public final class Purse {
   }
 
   public long rootMs() {
-    return loans.sourceBalance();
+    return Math.max(0, loans.sourceBalance() - reservedMs.getAsLong());
   }
 
   /**

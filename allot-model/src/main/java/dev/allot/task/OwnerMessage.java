@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import dev.allot.api.Since;
 import dev.allot.env.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,27 @@ public sealed interface OwnerMessage extends Message {
 
   /** A shard's last owner names the claims whose orders it never sent, and now never will. */
   record NeverSent(int shard, List<Outcome> givenBack) implements OwnerMessage {}
+
+  /**
+   * Asks for claims that were granted to an earlier incarnation on the sender's disk. It is repeated
+   * until each has a {@link WorkerMessage.Adoption}.
+   */
+  @Since(7)
+  record Adopt(int shard, List<Orphan> orphans) implements OwnerMessage {}
+
+  /**
+   * A run that is frozen, and the slot-time that it has used since its start.
+   *
+   * @param ended only its outcome is left, so it needs no permits
+   */
+  @Since(7)
+  record Orphan(TaskRef task, long claim, long usedMs, boolean ended) {
+    /** A shorter run is cheaper to repeat than to wait for. */
+    public static final long LEAST_RUN_MS = 60_000;
+
+    /** The first level at which claims are parked. */
+    public static final int FROM_LEVEL = 7;
+  }
 
   /** The answer to a {@link WorkerMessage.Notice}. */
   record Noticed(int shard, long upToClaim) implements OwnerMessage {}

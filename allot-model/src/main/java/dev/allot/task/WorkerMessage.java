@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import dev.allot.api.Since;
 import dev.allot.env.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public sealed interface WorkerMessage extends Message {
   record Notice(int shard, long upToClaim, List<Assignment> commands) implements WorkerMessage {}
 
   /**
-   * Asks whether the worker has a claim, whose assignment may have been lost, or tells it to stop.
+   * Asks whether the worker has a claim, whose assignment may have been lost or which is parked, or tells it to stop.
    */
   record Check(TaskRef task, long claim, boolean stop) {
     /** Being slowed or suspended makes a task's grace period at most this many times as long. */
@@ -44,6 +45,18 @@ public sealed interface WorkerMessage extends Message {
    * @param allowanceMs all that the claim was ever given, so that copies merge by maximum
    */
   record Renewal(long claim, long allowanceMs, Standing standing) {}
+
+  /**
+   * The committed answer to an {@link OwnerMessage.Adopt}, for one claim.
+   *
+   * @param allowanceMs its new escrow, which covers its past use too; 0 if it is refused for good
+   */
+  @Since(7)
+  record Adoption(int shard, long claim, long allowanceMs) implements WorkerMessage {
+    public boolean granted() {
+      return allowanceMs > 0;
+    }
+  }
 
   /** Asks what it would take to start such a task. The answer binds nobody. */
   record AskPrice(long round, Bid bid) implements WorkerMessage {}

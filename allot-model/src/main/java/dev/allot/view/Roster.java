@@ -143,6 +143,13 @@ public final class Roster {
     return Iterables.getFirst(byDisk.get().getOrDefault(disk, List.of()), null);
   }
 
+  /** The member that began with an empty folder under this node id. */
+  public @Nullable Member newOn(@Nullable NodeId node) {
+    return node == null
+        ? null
+        : Iterables.find(byNode.get().getOrDefault(Optional.of(node), List.of()), Member::newDisk, null);
+  }
+
   /** The members with this peer's disk or node id, in that order. */
   public List<Member> livesOf(Member peer) {
     List<Member> ofNode =

@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.env.Loop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -59,7 +60,8 @@ final class Duties {
       View view,
       PeerConfig config,
       OpenReplies replies,
-      AuditStamps stamps) {
+      AuditStamps stamps,
+      Loop processLoop) {
     this.membership = membership;
     this.clock = clock;
     clock.viewChanged(view);
@@ -70,7 +72,7 @@ final class Duties {
     if (url != null) {
       context.loop().everyMs(TELL_URL_MS, () -> tellOwnUrl(context.self(), url));
     }
-    worker = new Worker(context, runner, router, membership::inTouchForMs, config, accounts);
+    worker = new Worker(context, new LastingLoop(processLoop, clock), runner, router, membership::inTouchForMs, config, accounts);
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
@@ -137,6 +139,7 @@ final class Duties {
       case WorkerMessage.Notice notice -> worker.receive(from, notice);
       case WorkerMessage.AskPrice ask -> worker.receive(from, ask);
       case WorkerMessage.Reserve reserve -> worker.receive(reserve);
+      case WorkerMessage.Adoption answer -> worker.receive(answer);
       case WorkerMessage.Evict evict -> worker.receive(evict);
       case WorkerMessage.Declined declined -> worker.receive(declined);
       case CallMessage.Answer answer -> {

@@ -1,5 +1,7 @@
 package dev.allot.peer;
 
+import dev.allot.worker.Orphans;
+import dev.allot.env.Loop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Pause;
@@ -47,6 +49,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
 
   final PeerConfig config;
   private final Runner runner;
+  private final Orphans orphans;
+  private final Loop processLoop;
   private final Scope scope;
   private final PoolClock clock;
   private final Consumer<Member> onView;
@@ -56,11 +60,13 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   /** It stays true, or a later failure would take every peer out of a load balancer. */
   private boolean couldSpareAVoter;
 
-  Incarnation(PeerConfig config, Environment world, Consumer<Member> onView, Runnable onEnd) {
+  Incarnation(PeerConfig config, Environment world, Orphans orphans, Consumer<Member> onView, Runnable onEnd) {
     this.onView = onView;
     this.config = config;
     this.onEnd = onEnd;
+    this.orphans = orphans;
     runner = world.runner();
+    processLoop = world.loop();
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
     PeerId id = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
@@ -132,7 +138,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void viewChanged(View view) {
     if (duties == null) {
-      duties = new Duties(context, clock, runner, membership, view, config, replies, stamps);
+      duties = new Duties(context, clock, runner, membership, view, config, replies, stamps, processLoop);
+      duties.worker.inherit(orphans);
     }
     wasAdmitted = true;
     // Shards that this view takes away are closed before anything acts on it.
@@ -150,7 +157,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     }
     scope.close();
     if (duties != null) {
-      duties.worker.abandonTasks(0);
+      duties.worker.leave(orphans);
       duties = null;
     }
     onEnd.run();

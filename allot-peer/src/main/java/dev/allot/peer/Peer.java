@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.worker.Orphans;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
@@ -24,6 +25,7 @@ public final class Peer implements Network.Listener {
   private final Environment world;
   private final PoolApi api;
   private final StopReconciler plannedStop;
+  private final Orphans orphans;
   private Incarnation present;
   private long readersUntilMs = Long.MAX_VALUE;
   private boolean draining;
@@ -47,11 +49,12 @@ public final class Peer implements Network.Listener {
   public Peer(PeerConfig config, Environment world) {
     this.config = config;
     this.world = world;
+    orphans = new Orphans(world.loop());
     api = new PeerApi(() -> present);
     plannedStop =
         new StopReconciler(
             world, () -> present, new IdleWatch(world.loop(), api), this::exitWithLeave);
-    present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
+    present = new Incarnation(config, world, orphans, plannedStop::viewChanged, this::ended);
   }
 
   /**
@@ -200,6 +203,7 @@ public final class Peer implements Network.Listener {
   private void exit(Exit how) {
     if (!over) {
       over = true;
+      orphans.killAll();
       world.loop().atEndOfTurn(() -> onExit.accept(how));
     }
   }
@@ -220,6 +224,7 @@ public final class Peer implements Network.Listener {
     } else if (idleWatch != null) {
       exit(Exit.STOPPED);
     } else if (plannedStop.granted()) {
+      orphans.killAll();
       plannedStop.depart();
     } else if (!over) {
       world.trace().log("incarnation " + id() + " was removed; joining again");
@@ -234,7 +239,7 @@ public final class Peer implements Network.Listener {
     Address member = present.membership.dismissedBy();
     wasMember |= present.wasAdmitted;
     boolean steppedDown = present.membership.steppingDown();
-    present = new Incarnation(config, world, plannedStop::viewChanged, this::ended);
+    present = new Incarnation(config, world, orphans, plannedStop::viewChanged, this::ended);
     present.membership.start(member, steppedDown, wasMember);
     if (draining) {
       prepareToLeave(present);

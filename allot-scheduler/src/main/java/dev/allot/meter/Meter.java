@@ -131,14 +131,15 @@ public final class Meter {
     return run;
   }
 
-  public void silence(long claim, boolean silent) {
+  /** The work of a run that will be parked if the silence lasts is not given up. */
+  public void silence(long claim, boolean silent, boolean mayBeParked) {
     Run run = run(claim);
     if (silent != (run.state == Run.State.SILENT)) {
       double ranMs = run.presumedMs(loop.nowMs());
       count(run, -1);
       run.silentSlots = run.givenSlots() + run.gainedSlots();
       run.keptMs = silent ? ranMs : 0;
-      var _ = silent ? latelySilent.add(run) : latelySilent.remove(run);
+      var _ = silent && !mayBeParked ? latelySilent.add(run) : latelySilent.remove(run);
       run.told = null;
       evictions.forget(run);
       enter(run, silent ? Run.State.SILENT : Run.State.RUNNING, ranMs);
@@ -151,7 +152,7 @@ public final class Meter {
   public long writeOff(long claim, long agoMs) {
     Run run = run(claim);
     double thenMs = run.presumedMs(Math.max(run.openedAtMs, loop.nowMs() - agoMs));
-    silence(claim, true);
+    silence(claim, true, false);
     giveUp(run);
     run.writtenOff = true;
     return Math.round(Math.max(0, thenMs));
@@ -187,6 +188,26 @@ public final class Meter {
         untoldGainMs += gainMs;
       }
     }
+  }
+
+  /** What a run has used, if it went on through any silence for as long as its allowance lasted. */
+  public long presumedMs(long claim) {
+    return Math.round(run(claim).presumedMs(loop.nowMs()));
+  }
+
+  /** Takes what a run had used before it was opened here. */
+  public void adopted(long claim, long pastMs) {
+    Run run = run(claim);
+    count(run, -1);
+    enter(run, Run.State.RUNNING, (double) pastMs);
+  }
+
+  /**
+   * Counts slots that wait to be adopted as active, or with a negative number no longer. The
+   * lane's decider then leaves them room under its limits.
+   */
+  public void expect(Shape shape, int slots) {
+    activeByShape.setCount(shape, activeByShape.count(shape) + slots);
   }
 
   public EvictionMeter evictions() {

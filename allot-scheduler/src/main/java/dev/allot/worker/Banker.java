@@ -77,6 +77,7 @@ final class Banker {
   void add(Tenant task) {
     tasks.add(task);
     limitsMb += task.limitMb();
+    ceilingsSet |= task.ceilingMb() < task.limitMb();
   }
 
   void remove(Tenant task) {

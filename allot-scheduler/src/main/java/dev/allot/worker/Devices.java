@@ -43,6 +43,14 @@ final class Devices {
             });
   }
 
+  /** For a task that has its devices already. */
+  void inherit(Tenant task, Map<String, List<String>> names) {
+    if (!task.devices().isEmpty()) {
+      held.put(task, names);
+      names.forEach((kind, taken) -> requireNonNull(free.get(kind)).removeAll(taken));
+    }
+  }
+
   void remove(Tenant task) {
     Map<String, List<String>> had = held.isEmpty() ? null : held.remove(task);
     if (had != null) {

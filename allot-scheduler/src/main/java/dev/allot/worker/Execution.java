@@ -56,8 +56,8 @@ final class Execution implements Tenant {
   private final Shape shape;
   private final boolean slowableShape;
   private final long limitMb;
-  private final BiConsumer<Execution, Outcome> onEnd;
-
+  
+  private BiConsumer<Execution, Outcome> onEnd;
   private Standing standing;
   private long allowanceMs;
   private double speed = 1;
@@ -66,6 +66,7 @@ final class Execution implements Tenant {
   private long atCeilingSinceMs = -1;
   private boolean paused;
   private boolean inTheWay;
+  private long orphanedAtMs = -1;
   private @Nullable TaskRun run;
 
   private OwnerMessage.@Nullable Progress told;
@@ -265,6 +266,33 @@ final class Execution implements Tenant {
     allowanceMs = Math.max(allowanceMs, renewal.allowanceMs());
   }
 
+  void reportTo(BiConsumer<Execution, Outcome> next) {
+    onEnd = next;
+  }
+
+  /** Its worker is removed, and its allowance with it, so it stands still until it is adopted. */
+  void orphan() {
+    orphanedAtMs = context.loop().nowMs();
+    allowanceMs = 0;
+    paused = true;
+    run().setPaused(true);
+  }
+
+  /** Negative unless it is an orphan. */
+  long orphanedForMs() {
+    return orphanedAtMs < 0 ? -1 : context.loop().nowMs() - orphanedAtMs;
+  }
+
+  boolean orphaned() {
+    return orphanedAtMs >= 0;
+  }
+
+  void adopt(long escrowMs) {
+    orphanedAtMs = -1;
+    allowanceMs = escrowMs;
+    mayHaveMissedNews = true;
+  }
+
   void setInTheWay(boolean now) {
     inTheWay = now;
   }
@@ -301,8 +329,8 @@ final class Execution implements Tenant {
 
   /** Whether its owner should hear of it. */
   boolean hasNews() {
-    if (run == null) {
-      return asked;
+    if (run == null || orphaned()) {
+      return run == null && asked;
     }
     long sinceMs = (context.loop().nowMs() - toldAtMs) * slots();
     double reckonedMs = told == null ? sinceMs : told.usedMs() + told.pace() * (double) sinceMs;
@@ -343,7 +371,7 @@ final class Execution implements Tenant {
     return told;
   }
 
-  private long usedMs() {
+  long usedMs() {
     return run == null ? 0 : run.usedMs();
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import java.util.LinkedHashSet;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
@@ -31,6 +32,10 @@ final class ShardLink {
 
   private final Map<Long, Unrecorded> unrecorded = new LinkedHashMap<>();
   private final Set<Long> abandoned = new HashSet<>();
+
+  /** Claims of an earlier incarnation. Their outcomes are held until the shard has answered. */
+  private final Set<Long> orphans = new LinkedHashSet<>();
+
   private long highestClaim;
   private long term;
   private long resendAfterMs = RESEND_MS;
@@ -86,7 +91,51 @@ final class ShardLink {
     executions.remove(outcome.claim());
     abandoned.remove(outcome.claim());
     unrecorded.put(outcome.claim(), new Unrecorded(outcome, nowMs));
-    outcomes.add(outcome);
+    if (!orphans.contains(outcome.claim())) {
+      outcomes.add(outcome);
+    }
+  }
+
+  void inherit(Execution run) {
+    orphans.add(run.assignment.claim());
+    executions.put(run.assignment.claim(), run);
+  }
+
+  void inherit(Outcome outcome, long nowMs) {
+    orphans.add(outcome.claim());
+    ended(outcome, nowMs);
+  }
+
+  boolean awaitsAdoption(long claim) {
+    return orphans.contains(claim);
+  }
+
+  /** Lets its outcome go, which the shard drops if it has refused the claim. */
+  void answered(long claim) {
+    orphans.remove(claim);
+    Unrecorded held = unrecorded.get(claim);
+    if (held != null) {
+      outcomes.add(held.outcome());
+    }
+  }
+
+  /** Null if there is nothing to ask for. */
+  OwnerMessage.@Nullable Adopt adoptionRequest() {
+    List<OwnerMessage.Orphan> wanted = new ArrayList<>(0);
+    for (long claim : orphans) {
+      Execution run = executions.get(claim);
+      Unrecorded held = unrecorded.get(claim);
+      if (run != null) {
+        wanted.add(new OwnerMessage.Orphan(run.assignment.task(), claim, run.usedMs(), false));
+      } else if (held != null) {
+        wanted.add(new OwnerMessage.Orphan(held.outcome().task(), claim, held.outcome().meteredMs(), true));
+      }
+    }
+    return wanted.isEmpty() ? null : new OwnerMessage.Adopt(shard, wanted);
+  }
+
+  List<Outcome> unrecordedOutcomes() {
+    return unrecorded.values().stream().map(Unrecorded::outcome).toList();
   }
 
   void report(OwnerMessage.Progress news) {
@@ -115,8 +164,9 @@ final class ShardLink {
     List<Outcome> again =
         unrecorded.values().stream()
             .takeWhile(entry -> moved || entry.sinceMs() <= overdueMs)
-            .limit(MAX_OUTCOMES_RESENT)
             .map(Unrecorded::outcome)
+            .filter(outcome -> !orphans.contains(outcome.claim()))
+            .limit(MAX_OUTCOMES_RESENT)
             .toList();
     if (!again.isEmpty()) {
       outcomes.addAll(again);

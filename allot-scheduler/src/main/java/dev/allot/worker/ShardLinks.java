@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.view.View;
 import dev.allot.env.Loop;
 import dev.allot.routing.Router;
 import dev.allot.task.Obstacle;
@@ -86,6 +87,46 @@ final class ShardLinks {
       if (!link.idle()) {
         link.resend(termOf(link.shard), loop.nowMs());
         tell(link);
+        askToAdopt(link);
+      }
+    }
+  }
+
+  void askToAdopt(ShardLink link) {
+    OwnerMessage.Adopt request = link.adoptionRequest();
+    if (request != null) {
+      router.send(router.ownerOf(link.shard), request);
+    }
+  }
+
+  void answered(ShardLink link, long claim) {
+    link.answered(claim);
+    tell(link);
+  }
+
+  /** Gives up all that is worth a wait, which is what has run long and was not ended for a stop. */
+  void leaveTo(Orphans orphans) {
+    View view = router.view();
+    if (view.level() < OwnerMessage.Orphan.FROM_LEVEL) {
+      return;
+    }
+    for (ShardLink link : links.values()) {
+      for (Execution run : List.copyOf(link.executions.values())) {
+        long patienceMs = view.poolConfig().lanes().lostAfterMsOf(run.lane());
+        if (run.started()
+            && !run.run().interrupted()
+            && patienceMs > 0
+            && loop.nowMs() - run.arrivedAtMs >= OwnerMessage.Orphan.LEAST_RUN_MS) {
+          link.executions.remove(run.assignment.claim());
+          orphans.keep(run, patienceMs);
+        }
+      }
+      for (Outcome outcome : link.unrecordedOutcomes()) {
+        if (outcome.startedAtMs() > 0
+            && outcome.cause() != Outcome.Cause.PEER_STOPPED
+            && loop.wallMs() - outcome.startedAtMs() >= OwnerMessage.Orphan.LEAST_RUN_MS) {
+          orphans.keep(link.shard, outcome);
+        }
       }
     }
   }

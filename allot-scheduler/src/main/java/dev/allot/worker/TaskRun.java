@@ -265,6 +265,16 @@ final class TaskRun {
     return process;
   }
 
+  /** Whether it was told to end for its peer's stop. */
+  boolean interrupted() {
+    return stop != null && stop.cause() == Cause.PEER_STOPPED;
+  }
+
+  /** The names of those that it was started with. */
+  Map<String, List<String>> devices() {
+    return launch.devices();
+  }
+
   void signal(TaskSignal signal) {
     if (process != null) {
       process.signal(signal);

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.env.Loop;
 import dev.allot.env.Context;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -35,7 +36,14 @@ public final class Worker {
   /** An order to evict is out of date once its victim has run on for this long. */
   private static final long EVICTION_LAPSES_MS = 3_000;
 
+  /** An orphan that is not adopted in this time lends its slots, as any paused task does. */
+  private static final long ORPHAN_KEEPS_SLOTS_MS = 5_000;
+
   private final Context context;
+
+  /** For runs, whose timers must outlive this incarnation. */
+  private final Context lasting;
+
   private final Runner runner;
   private final Router router;
   private final Lease lease;
@@ -59,12 +67,14 @@ public final class Worker {
 
   public Worker(
       Context context,
+      Loop lastingLoop,
       Runner runner,
       Router router,
       LongSupplier inTouchForMs,
       PeerConfig config,
       HostAccounts accounts) {
     this.context = context;
+    lasting = context.on(lastingLoop);
     this.runner = runner;
     this.router = router;
     lease = new Lease(context.loop(), runner, inTouchForMs);
@@ -85,6 +95,43 @@ public final class Worker {
             (execution, graceMs) -> stop(execution, Outcome.Cause.PEER_STOPPED, "", graceMs));
     offers = new Offers(context, router, room, held, health, this::takesWork, runner, slots);
     reviewLater();
+  }
+
+  /** Takes over what earlier incarnations have left. Call it before the first view. */
+  public void inherit(Orphans orphans) {
+    orphans.handTo(
+        run -> {
+          run.orphan();
+          run.reportTo(this::ended);
+          links.to(run.shard).inherit(run);
+          room.inherit(run, run.run().devices());
+        },
+        (shard, outcome) -> links.to(shard).inherit(outcome, context.loop().nowMs()));
+  }
+
+  /** Its incarnation is removed. It leaves its long runs to the next, and kills the others. */
+  public void leave(Orphans orphans) {
+    links.executions().forEach(room::remove);
+    links.leaveTo(orphans);
+    abandonTasks(0);
+  }
+
+  public void receive(WorkerMessage.Adoption answer) {
+    ShardLink link = links.to(answer.shard());
+    if (!link.awaitsAdoption(answer.claim())) {
+      return;
+    }
+    links.answered(link, answer.claim());
+    Execution execution = link.executions.get(answer.claim());
+    if (answer.granted()) {
+      context.trace().observe(context.self(), new Adopted(link.shard, answer.claim()));
+    }
+    if (execution != null && answer.granted()) {
+      execution.adopt(answer.allowanceMs());
+      pauseOrResume(List.of(execution));
+    } else if (execution != null) {
+      stop(execution, Outcome.Cause.PEER_STOPPED, "", 0);
+    }
   }
 
   public void viewChanged() {
@@ -115,6 +162,9 @@ public final class Worker {
       }
     }
     orders.checks().forEach(check -> answer(link, check));
+    if (orders.checks().stream().anyMatch(check -> link.awaitsAdoption(check.claim()))) {
+      links.askToAdopt(link);
+    }
     if (!orders.renewals().isEmpty()) {
       renew(link, orders.renewals());
     }
@@ -270,6 +320,9 @@ public final class Worker {
     startHeld();
     boolean refusedLately = context.loop().nowMs() < lenderRefusedUntilMs;
     for (Execution execution : all) {
+      if (execution.orphanedForMs() >= ORPHAN_KEEPS_SLOTS_MS) {
+        room.pauseChanged(execution, true);
+      }
       execution.setInTheWay(refusedLately && hardToCall(execution));
       if (execution.hasNews()) {
         links.report(links.to(execution.shard), execution.progress());
@@ -292,7 +345,7 @@ public final class Worker {
     boolean mayStart = !frozen && lease.holds();
     for (WorkerMessage.Renewal renewal : renewals) {
       Execution execution = link.executions.get(renewal.claim());
-      if (execution != null) {
+      if (execution != null && !execution.orphaned()) {
         borrows |= !execution.borrows() && renewal.standing().paidPart() < 1;
         execution.renew(renewal);
         room.regraded(execution);
@@ -330,7 +383,7 @@ public final class Worker {
 
   private boolean mustWait(Execution execution) {
     boolean spent = execution.pausable() && !execution.ending() && !execution.funded();
-    return frozen || spent || execution.atCeilingForMs() >= 0 || execution.run().awaitsFileStore();
+    return frozen || execution.orphaned() || spent || execution.atCeilingForMs() >= 0 || execution.run().awaitsFileStore();
   }
 
   private void take(ShardLink link, Assignment assignment) {
@@ -376,7 +429,7 @@ public final class Worker {
 
   private void place(ShardLink link, Assignment assignment) {
     Execution execution =
-        new Execution(context, runner, link.shard, assignment, slots, this::ended);
+        new Execution(lasting, runner, link.shard, assignment, slots, this::ended);
     link.executions.put(assignment.claim(), execution);
     boolean narrow = assignment.slots() == 1;
     if (awaitsNextSlot(execution)) {
@@ -452,7 +505,7 @@ public final class Worker {
     } else if (execution != null && check.stop() && !execution.started()) {
       held.giveBack(execution::equals);
       reservations.giveBack(execution::equals);
-    } else if (execution != null) {
+    } else if (execution != null && !execution.orphaned()) {
       links.report(link, execution.progress());
       if (check.stop()) {
         stop(execution, Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);

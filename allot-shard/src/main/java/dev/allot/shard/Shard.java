@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.shard.claim.Adoptions;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -283,7 +284,12 @@ public final class Shard {
           if (claims.fence(view)) {
             batch.use();
           }
+          claims.adoptions().viewChanged();
         });
+  }
+
+  public Adoptions adoptions() {
+    return claims.adoptions();
   }
 
   /** A lane's tasks here, as the scheduler sees them. */
@@ -291,9 +297,9 @@ public final class Shard {
     return new LaneBacklog(state, batch, log, claims, lanePart, loop);
   }
 
-  /** The root's slot-time, less what waiting results will be charged. */
+  /** The root's slot-time, less what waiting results and parked claims will be charged. */
   public long freeMs() {
-    return state.ledgers.balance(Currency.SLOT_TIME) - claims.arrearsMs();
+    return state.ledgers.balance(Currency.SLOT_TIME) - claims.arrearsMs() - adoptions().wantedMs();
   }
 
   public void receive(PeerId worker, OwnerMessage.Report report) {
@@ -407,6 +413,7 @@ public final class Shard {
     batch.guarded(claims::payArrears);
     if (log.writable()) {
       claims.checkOverdue();
+      adoptions().tick();
     }
     if (roomForChores && state.ageMs - sampledAtAgeMs >= UsageHistory.USAGE_SAMPLE_MS) {
       sampledAtAgeMs = state.ageMs;

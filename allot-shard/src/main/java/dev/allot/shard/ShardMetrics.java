@@ -180,7 +180,7 @@ public final class ShardMetrics {
   ShardAudit audit(PeerId owner) {
     Map<PeerId, Long> heldByWorker = new LinkedHashMap<>();
     for (Claim claim : state.claims.values()) {
-      if (claim.state() != Claim.State.WAITING) {
+      if (claim.holdsSlots()) {
         heldByWorker.merge(claim.worker(), claim.allowanceMs(), Long::sum);
       }
     }
@@ -239,6 +239,6 @@ public final class ShardMetrics {
   private long unfinishedTasks() {
     long waiting = state.laneParts.values().stream().mapToLong(LanePart::waitingTasks).sum();
     long running = state.claims.values().stream().filter(claim -> claim.awaitsOutcome()).count();
-    return waiting + running;
+    return waiting + running + state.parkedClaims.size();
   }
 }

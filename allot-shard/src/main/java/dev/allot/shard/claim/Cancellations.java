@@ -100,6 +100,8 @@ public final class Cancellations {
     Claim claim = state.claims.get(task);
     if (claim == null || claim.state() == Claim.State.WAITING) {
       cancelWaiting(open, WHILE_WAITING);
+    } else if (claim.state() == Claim.State.PARKED) {
+      claims.cancelParked(open, claim);
     } else if (!claim.stopAsked()) {
       claims.askToStop(claim);
       awaitStop(open);

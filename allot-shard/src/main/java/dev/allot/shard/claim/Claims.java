@@ -1,5 +1,6 @@
 package dev.allot.shard.claim;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -57,6 +58,7 @@ public final class Claims {
   private final Router router;
   private final Runnable onWaiting;
   private final Loop loop;
+  private final Adoptions adoptions;
 
   /** The requests of claims granted in this term, which saves reading them again. */
   private final Map<TaskRef, OpenTask> requests = new HashMap<>();
@@ -97,6 +99,11 @@ public final class Claims {
     this.usage = usage;
     this.outbox = outbox;
     this.loop = loop;
+    adoptions = new Adoptions(state, outbox, router, this::expire, loop);
+  }
+
+  public Adoptions adoptions() {
+    return adoptions;
   }
 
   /** Gives a queue's next task to a worker, with as much of a deposit as the shard can raise. */
@@ -110,6 +117,7 @@ public final class Claims {
     long allowanceMs = Math.min(wantedMs, queue.lanePart.purse().raisableMs());
     Claim claim =
         waiting.granted(state.nextClaim++, worker, host, slots, allowanceMs, loop.wallMs());
+    claim = adoptions.withCustody(claim);
     queue.lanePart.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
     queue.lanePart.meter().told(claim.number(), standing);
@@ -182,6 +190,9 @@ public final class Claims {
     for (OwnerMessage.Progress news : report.progress()) {
       Claim claim = state.claims.get(news.task());
       if (claim != null && claim.number() == news.claim()) {
+        if (!holds(worker, claim)) {
+          continue;
+        }
         Meter meter = state.queueOf(news.task()).lanePart.meter();
         Run run = meter.progress(news);
         Standing standing = meter.standing(news.claim());
@@ -235,7 +246,7 @@ public final class Claims {
   public boolean fence(View view) {
     List<Claim> orphans =
         state.claims.values().stream()
-            .filter(claim -> claim.worker() != null && view.member(claim.worker()) == null)
+            .filter(claim -> claim.holdsSlots() && view.member(requireNonNull(claim.worker())) == null)
             .toList();
     orphans.forEach(this::reclaim);
     state.cache.batch.whenThereIsRoom(
@@ -273,6 +284,12 @@ public final class Claims {
     check(stopping);
   }
 
+  /** Its run is frozen, and will be refused, so nothing is waited for and nothing charged. */
+  void cancelParked(OpenTask task, Claim claim) {
+    end(claim, 0, null);
+    results.finish(task, Task.State.CANCELLED, claim, verdict(claim, Cancellations.UNANSWERED));
+  }
+
   /** Cancels a task without its worker's word, unless that comes first. */
   void cancelUnanswered(Claim claim, String reason) {
     whileOpen(Step.CANCEL, claim, _ -> cancel(backlog.load(claim.task()), reason));
@@ -284,7 +301,7 @@ public final class Claims {
         new Deferred(step, claim.number()),
         () -> {
           Claim now = state.claims.get(claim.task());
-          if (now != null && now.number() == claim.number()) {
+          if (now != null && now.number() == claim.number() && Objects.equals(now.worker(), claim.worker()) && now.holdsSlots() == claim.holdsSlots()) {
             work.accept(now);
           }
         });
@@ -293,7 +310,7 @@ public final class Claims {
   /** After a takeover, nothing is known of which assignments arrived. */
   public void checkAll() {
     state.claims.values().stream()
-        .filter(claim -> claim.state() != Claim.State.WAITING)
+        .filter(Claim::holdsSlots)
         .forEach(this::check);
     state.claims.values().forEach(this::pauseIfSuspect);
   }
@@ -346,13 +363,25 @@ public final class Claims {
 
   private void receive(PeerId worker, Outcome outcome) {
     Claim claim = state.claims.get(outcome.task());
-    boolean current =
-        claim != null && claim.number() == outcome.claim() && worker.equals(claim.worker());
-    if (current) {
-      whileOpen(Step.RECORD, requireNonNull(claim), open -> record(worker, open, outcome));
-    } else {
-      outbox.to(worker).recorded().add(outcome.claim());
+    if (claim != null && claim.number() == outcome.claim()) {
+      if (disowns(worker, claim, outcome)) {
+        expire(claim);
+      } else if (holds(worker, claim)) {
+        whileOpen(Step.RECORD, claim, open -> record(worker, open, outcome));
+        return;
+      }
     }
+    outbox.to(worker).recorded().add(outcome.claim());
+  }
+
+  private static boolean holds(PeerId worker, Claim claim) {
+    return claim.holdsSlots() && worker.equals(claim.worker());
+  }
+
+  /** A successor gives back a claim that it does not know, but an earlier one may have run it. */
+  private boolean disowns(PeerId worker, Claim claim, Outcome outcome) {
+    return outcome.kind() == Outcome.Kind.GIVEN_BACK
+        && (claim.state() == Claim.State.PARKED ? adoptions.succeeds(worker, claim) : claim.wasAdopted() && holds(worker, claim));
   }
 
   private void record(PeerId worker, Claim claim, Outcome outcome) {
@@ -488,10 +517,23 @@ public final class Claims {
   }
 
   private void reclaimNow(Claim claim) {
+    if (adoptions.park(claim)) {
+      forget(claim);
+    } else {
+      lose(claim);
+    }
+  }
+
+  private void expire(Claim claim) {
+    state.cache.batch.use();
+    whileOpen(Step.RECLAIM, claim, this::lose);
+  }
+
+  /** Ends an attempt whose worker will never report it. */
+  private void lose(Claim claim) {
     state.reclaimedInTerm++;
     OpenTask task = claim.state() == Claim.State.CANCELLED ? null : taskOf(claim);
-    if (task != null && claim.allowanceMs() == 0) {
-      // With no allowance it cannot have started.
+    if (task != null && !claim.mayHaveStarted()) {
       end(claim, 0, claim.givenBack().waitingSince(loop.wallMs(), null));
       return;
     }
@@ -501,7 +543,7 @@ public final class Claims {
             claim.attempts().size(),
             claim.host(),
             claim.grantedAtMs(),
-            loop.wallMs(),
+            claim.absence() == null ? loop.wallMs() : claim.absence().sinceMs(),
             null,
             router.view().stopped(requireNonNull(claim.worker()))
                 ? Retries.PEER_STOPPED
@@ -527,15 +569,22 @@ public final class Claims {
     if (chargeMs == 0) {
       usage.writeOff(claim, loop.wallMs());
     }
+    adoptions.forget(claim.task());
     state.setClaim(claim.task(), next);
-    requests.remove(claim.task());
-    unconfirmed.remove(claim.number());
-    firstWaits.remove(claim.number());
-    unpaid.remove(claim.task());
+    // An attempt that gives no result is free, so its lane has back what parking took.
+    state.queueOf(claim.task()).lanePart.purse().delegate(claim.owedMs());
+    forget(claim);
     if (claim.stopAsked() && next != null) {
       cancel(backlog.load(claim.task()), Cancellations.WHILE_WAITING);
     }
     return true;
+  }
+
+  private void forget(Claim claim) {
+    requests.remove(claim.task());
+    unconfirmed.remove(claim.number());
+    firstWaits.remove(claim.number());
+    unpaid.remove(claim.task());
   }
 
   private void check(Claim claim) {

@@ -1,5 +1,9 @@
 package dev.allot.shard.model;
 
+import static java.util.Objects.requireNonNull;
+import dev.allot.view.Member;
+import dev.allot.env.NodeId;
+import dev.allot.api.Since;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Attempt;
@@ -18,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  *    ^                  |                    |                         |
  *    '--given back, ----+--result--> closed <+--its worker answers, ---'
  *       failed, or its worker removed           or is removed
+ *
+ * RUNNING --has run long, and its worker is removed--> PARKED --timeout, cancel--> WAITING or closed
+ *    ^------------adopted by that worker's successor------'
  * </pre>
  *
- * <p>Its {@link #state} is stored as {@code worker}, {@code stopAsked} and {@code stopping}.
+ * <p>Its {@link #state} is stored as {@code worker}, {@code stopAsked}, {@code stopping} and {@code absence}.
  *
  * @param number names this grant; only an outcome that bears it counts
- * @param worker null while the task waits
+ * @param worker null while the task waits; while it is parked, the one that was removed
  * @param attempts the peer of each attempt, the present one included
  * @param chargedMs what failed attempts were charged
  * @param allowanceMs its escrow: all that its worker may spend on it
@@ -35,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * @param stopAsked the task is cancelled, and its worker is to end it within its grace period
  * @param cpuMs the CPU time of the attempts that were charged
  * @param evictions the attempts that were killed for what others use
+ * @param custody null while the task waits, and before level 7
+ * @param absence null unless it is parked
  */
 public record Claim(
     TaskRef task,
@@ -52,12 +61,34 @@ public record Claim(
     @Nullable List<Attempt> ends,
     boolean stopAsked,
     long cpuMs,
-    int evictions) {
+    int evictions,
+@Since(7) @Nullable Custody custody,
+@Since(7) @Nullable Absence absence) {
   private static final int MAX_ENDS_KEPT = 10;
 
-  /** Each but the first holds slots on a worker. */
+  /**
+   * Who may adopt the claim. The view forgets a worker when it removes it.
+   *
+   * @param era the shard's at the grant, so that no run is adopted across a restore
+   * @param adopted an earlier incarnation started it, so it can never be given back
+   */
+  @Since(7)
+  public record Custody(long disk, @Nullable NodeId node, long era, boolean adopted) {}
+
+  /**
+   * Since when a parked claim waits for its worker, by the pool's date.
+   *
+   * @param ranMs from its grant until its worker fell silent
+   * @param owedMs what it is presumed to have used, which the shard's root keeps for it
+   */
+  @Since(7)
+  public record Absence(long sinceMs, long ranMs, long owedMs) {}
+
+  /** Each but the first two holds slots on a worker. */
   public enum State {
     WAITING,
+    /** Its worker was removed, and may still have it, frozen. It has no escrow and no permits. */
+    PARKED,
     RUNNING,
     /** Its worker is to end it within its grace period. */
     CANCELLING,
@@ -69,6 +100,9 @@ public record Claim(
     if (worker == null) {
       return State.WAITING;
     }
+    if (absence != null) {
+      return State.PARKED;
+    }
     return stopping ? State.CANCELLED : stopAsked ? State.CANCELLING : State.RUNNING;
   }
 
@@ -77,8 +111,25 @@ public record Claim(
     return state() == State.RUNNING || state() == State.CANCELLING;
   }
 
+  public boolean holdsSlots() {
+    return worker != null && absence == null;
+  }
+
+  /** False only if no worker can have started this attempt. */
+  public boolean mayHaveStarted() {
+    return allowanceMs > 0 || absence != null;
+  }
+
+  public boolean wasAdopted() {
+    return custody != null && custody.adopted();
+  }
+
+  public long owedMs() {
+    return absence == null ? 0 : absence.owedMs();
+  }
+
   public static Claim first(TaskRef task) {
-    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0, 0);
+    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0, 0, null, null);
   }
 
   public Claim granted(
@@ -101,7 +152,23 @@ public record Claim(
         ends,
         false,
         cpuMs,
-        evictions);
+        evictions,null,null);
+  }
+
+  public Claim inCustodyOf(Member member, long era) {
+    return with(worker, attempts, allowanceMs, slots, new Custody(member.disk(), member.node(), era, false), null);
+  }
+
+  public Claim parked(Absence since) {
+    return with(worker, attempts, 0, slots, custody, since);
+  }
+
+  /** It stays the same attempt, with the same number and start. */
+  public Claim adoptedBy(Member heir, long allowance) {
+    List<PeerId> peers = new ArrayList<>(attempts);
+    peers.set(peers.size() - 1, heir.id());
+    Custody next = new Custody(heir.disk(), heir.node(), requireNonNull(custody).era(), true);
+    return with(heir.id(), List.copyOf(peers), allowance, slots, next, null);
   }
 
   /** The attempt never started, so it does not count. */
@@ -140,7 +207,7 @@ public record Claim(
         ends,
         false,
         cpuMs,
-        evictions + 1);
+        evictions + 1,null,null);
   }
 
   public Claim peerFault() {
@@ -152,11 +219,15 @@ public record Claim(
   }
 
   public Claim holding(long allowance, int width) {
+    return with(worker, attempts, allowance, width, custody, absence);
+  }
+
+  private Claim with(@Nullable PeerId holder, List<PeerId> peers, long allowance, int width, @Nullable Custody kept, @Nullable Absence away) {
     return new Claim(
         task,
         number,
-        worker,
-        attempts,
+        holder,
+        peers,
         failures,
         peerFaults,
         chargedMs,
@@ -168,7 +239,7 @@ public record Claim(
         ends,
         stopAsked,
         cpuMs,
-        evictions);
+        evictions,kept,away);
   }
 
   public Claim askedToStop() {
@@ -196,7 +267,7 @@ public record Claim(
         ends,
         true,
         cpuMs,
-        evictions);
+        evictions,custody,absence);
   }
 
   /** {@code end} is null if the attempt never started. */
@@ -223,12 +294,12 @@ public record Claim(
         kept,
         false,
         cpuMs,
-        evictions);
+        evictions,null,null);
   }
 
   private Claim waiting(List<PeerId> made, int failed, int faults, long charged, long cpu) {
     return new Claim(
         task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false, cpu,
-        evictions);
+        evictions,null,null);
   }
 }

@@ -92,13 +92,13 @@ public final class JobLimit {
   }
 
   private int wanted() {
-    long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
+    long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum() + queues.stream().mapToLong(queue -> queue.adopting).sum();
     return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
   }
 
   private int limit() {
     return queues.stream()
-        .filter(queue -> queue.open() && queue.waiting() > 0)
+        .filter(queue -> (queue.open() && queue.waiting() > 0) || queue.adopting > 0)
         .mapToInt(queue -> queue.key().maxRunning())
         .min()
         .orElse(0);

@@ -34,6 +34,7 @@ public final class LanePart {
   private final LaneQueues queues = new LaneQueues();
   private final Map<PeerId, Failing> failing = new LinkedHashMap<>();
   private Assignment.Team team;
+  private long owedMs;
   public final StartWaits waits = new StartWaits();
 
   /** Workers that gave claims back, until the scheduler has heard. */
@@ -76,9 +77,9 @@ public final class LanePart {
     return queues.waitingTasks();
   }
 
-  /** Slot-time charged, plus what open runs have used. */
+  /** Slot-time charged, plus what open and parked runs have used. */
   public long serviceMs() {
-    return purse.spentMs() + meter.usedMs() + meter.silentMs();
+    return purse.spentMs() + meter.usedMs() + meter.silentMs() + owedMs;
   }
 
   public List<Failing> failing(long nowMs) {
@@ -102,18 +103,19 @@ public final class LanePart {
 
   /** Keeps the meter in step with a change of a claim. */
   public void follow(@Nullable Claim before, @Nullable Claim after, Shape shape, Loop loop) {
-    boolean same = before != null && after != null && before.number() == after.number();
-    if (before != null && before.worker() != null && !same) {
+    owedMs += (after == null ? 0 : after.owedMs()) - (before == null ? 0 : before.owedMs());
+    boolean same = before != null && after != null && before.number() == after.number() && before.holdsSlots() == after.holdsSlots();
+    if (before != null && before.holdsSlots() && !same) {
       meter.close(before.number());
     }
-    if (after == null || after.worker() == null) {
+    if (after == null || !after.holdsSlots()) {
       return;
     }
     if (same) {
       meter.toppedUp(after.number(), after.allowanceMs());
     } else {
       meter.open(
-          new Run(after.task(), after.number(), after.worker(), after.slots(), shape, loop.nowMs()),
+          new Run(after.task(), after.number(), requireNonNull(after.worker()), after.slots(), shape, loop.nowMs()),
           after.allowanceMs(),
           loop.wallMs() - after.grantedAtMs());
     }

@@ -142,7 +142,7 @@ public final class JobCounts {
       Multiset<Long> slowed = HashMultiset.create();
       if (rows.stream().anyMatch(row -> row.running() > 0)) {
         for (Claim claim : state.claims.values()) {
-          if (!claim.awaitsOutcome()) {
+          if (!claim.awaitsOutcome() && claim.state() != Claim.State.PARKED) {
             continue;
           }
           if (state.suspended(claim.task())) {

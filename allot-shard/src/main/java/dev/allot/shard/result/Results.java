@@ -1,5 +1,6 @@
 package dev.allot.shard.result;
 
+import dev.allot.api.Explanation;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.FirstSender;
@@ -108,7 +109,7 @@ public final class Results {
         claim.ends(),
         spec.process().pathOf(spec.process().stdout()),
         spec.process().pathOf(spec.process().stderr()),
-        null,
+        running && claim.state() == Claim.State.PARKED ? Explanation.Cause.PEER_SILENT : null,
         spec.job().position(),
         jobId > 0 ? Long.valueOf(jobId) : null,
         spec.tags(),

@@ -1,5 +1,6 @@
 package dev.allot.shard.state;
 
+import dev.allot.task.OwnerMessage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -66,6 +67,9 @@ public final class ShardState {
   public final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
   public final Map<TaskRef, Claim> claims = new LinkedHashMap<>();
 
+  /** The tasks whose claims are parked, which has nothing to do with the {@link Parking} of queues. */
+  public final Set<TaskRef> parkedClaims = new LinkedHashSet<>();
+
   /** The lanes that start nothing, as the shard may have forgotten holds of their jobs. */
   public final Set<Integer> awaitingControls = new HashSet<>();
 
@@ -74,6 +78,7 @@ public final class ShardState {
   public LaneTree lanes;
   public int level;
   public long ageMs;
+  private long owedMs;
   private long upgradedAtAgeMs;
   private long era;
   private long wholeEra;
@@ -224,7 +229,8 @@ public final class ShardState {
       if (claim.awaitsOutcome()) {
         PeerId worker = requireNonNull(claim.worker());
         boolean suspect = !view.trusts(worker);
-        queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect);
+        boolean mayBeParked = suspect && patienceMs(claim, loop.wallMs() - claim.grantedAtMs()) > 0;
+        queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
         if (suspect) {
           silent.add(worker);
         }
@@ -241,6 +247,20 @@ public final class ShardState {
     }
   }
 
+  /** How long a claim that has run for this time may stay parked; 0 if not at all. */
+  public long patienceMs(Claim claim, long ranMs) {
+    Claim.Custody custody = claim.custody();
+    if (custody == null || hasGoneBackAfter(custody.era()) || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
+      return 0;
+    }
+    return Math.min(ranMs, lanes.lostAfterMsOf(queueOf(claim.task()).key().lane()));
+  }
+
+  /** The past use of parked claims, which the root keeps from every purse. */
+  public long owedMs() {
+    return owedMs;
+  }
+
   /** How long the shard has at least been served since it wrote a row that bears this age. */
   public long servedSinceMs(@Nullable Long writtenAtAgeMs) {
     return ageMs - requireNonNullElse(writtenAtAgeMs, upgradedAtAgeMs);
@@ -251,7 +271,7 @@ public final class ShardState {
         lane,
         _ -> {
           lanePartsVersion++;
-          Purse purse = new Purse(ledgers.ledger(Currency.SLOT_TIME), shard, lane);
+          Purse purse = new Purse(ledgers.ledger(Currency.SLOT_TIME), shard, lane, this::owedMs);
           LanePart lanePart = new LanePart(lane, lanes, purse, new Meter(loop));
           changed(lanePart);
           return lanePart;
@@ -284,13 +304,13 @@ public final class ShardState {
     return row == null ? open : new TaskQueue(row, lanePart(row.key().lane()), cache);
   }
 
-  /** The task must be with a worker. */
+  /** The task must be with a worker, or parked. */
   public double speed(TaskRef task) {
-    return queueOf(task).lanePart.meter().speed(requireNonNull(claims.get(task)).number());
+    return parkedClaims.contains(task) ? 0 : queueOf(task).lanePart.meter().speed(requireNonNull(claims.get(task)).number());
   }
 
   public boolean suspended(TaskRef task) {
-    return queueOf(task).lanePart.meter().suspended(requireNonNull(claims.get(task)).number());
+    return parkedClaims.contains(task) || queueOf(task).lanePart.meter().suspended(requireNonNull(claims.get(task)).number());
   }
 
   public TaskQueue addQueue(QueueRow row) {
@@ -481,7 +501,10 @@ public final class ShardState {
     if (claim.state() != Claim.State.WAITING) {
       queue.running += claim.state() == Claim.State.CANCELLED ? 0 : sign;
       queue.stopping += claim.state() == Claim.State.CANCELLED ? sign : 0;
-      if (queue.limit != null) {
+      if (claim.state() == Claim.State.PARKED) {
+        owedMs += sign * claim.owedMs();
+        var _ = sign > 0 ? parkedClaims.add(claim.task()) : parkedClaims.remove(claim.task());
+      } else if (queue.limit != null) {
         queue.limit.inUse += sign;
       }
     } else if (sign > 0) {

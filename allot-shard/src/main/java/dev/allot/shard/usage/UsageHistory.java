@@ -127,6 +127,13 @@ public final class UsageHistory {
   /** Takes a run that will be charged nothing out of the totals, and out of their past. */
   public void writeOff(Claim claim, long wallMs) {
     LanePart lanePart = state.queueOf(claim.task()).lanePart;
+    Claim.Absence absence = claim.absence();
+    if (absence != null) {
+      long endMs = Math.min(changedAtWallMs, absence.sinceMs());
+      long usedMs = Math.min(absence.owedMs(), claim.slots() * (endMs - claim.grantedAtMs()));
+      lose(claim, endMs, usedMs, claim.slots() * absence.ranMs());
+      return;
+    }
     long sampledMs =
         lanePart.meter().writeOff(claim.number(), Math.max(0, wallMs - lastSampleWallMs));
     // A new owner has only guessed what the run had used.
@@ -136,13 +143,17 @@ public final class UsageHistory {
     // With no allowance it cannot have started.
     long doneMs = claim.allowanceMs() == 0 ? 0 : lanePart.meter().doneMs(claim.number());
     long workedMs = claim.slots() * Math.min(trustedMs, doneMs);
+    lose(claim, changedAtWallMs, usedMs, workedMs);
+  }
+
+  private void lose(Claim claim, long endMs, long usedMs, long workedMs) {
     if (usedMs > 0) {
       lostRuns.add(
           claim.number(),
           new LostRuns.Run(
-              lanePart.serial,
+              state.queueOf(claim.task()).lanePart.serial,
               claim.grantedAtMs(),
-              changedAtWallMs,
+              endMs,
               lastSampleWallMs,
               usedMs,
               workedMs < usedMs ? workedMs : null));

@@ -1,0 +1,303 @@
+package dev.allot.shard.claim;
+
+import dev.allot.shard.queue.LanePart;
+import dev.allot.ledger.Currency;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Times;
+import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
+import dev.allot.env.Room;
+import dev.allot.ledger.Purse;
+import dev.allot.routing.Router;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
+import dev.allot.task.TaskRef;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.Member;
+import dev.allot.view.Roster;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parks the long runs of a worker that is removed, and grants them to its heir: the next incarnation
+ * on its disk. The shard's log orders an adoption against a timeout and a cancel, so clocks decide
+ * only how long a task waits.
+ */
+public final class Adoptions {
+  private static final long ASK_HEIRS_EVERY_MS = 1_000;
+
+  private final ShardState state;
+  private final ShardBatch batch;
+  private final WorkerOrders outbox;
+  private final Router router;
+  private final Consumer<Claim> lose;
+  private final Loop loop;
+
+  /** Heirs repeat them, so a new owner needs none. */
+  private final Map<TaskRef, Plea> pleas = new LinkedHashMap<>();
+
+  private long askHeirsAtMs = Long.MIN_VALUE;
+
+  /** An heir's request for one parked claim, which waits for permits or allowance. */
+  public record Plea(PeerId heir, OwnerMessage.Orphan orphan, int lane, Shape shape, int slots) {
+    private long escrowMs() {
+      return orphan.usedMs() + slots * Purse.FIRST_ALLOWANCE_MS;
+    }
+  }
+
+  Adoptions(ShardState state, WorkerOrders outbox, Router router, Consumer<Claim> lose, Loop loop) {
+    this.state = state;
+    this.outbox = outbox;
+    this.router = router;
+    this.lose = lose;
+    this.loop = loop;
+    batch = state.cache.batch;
+  }
+
+  /** Only a claim that knows its worker's disk can be parked. */
+  Claim withCustody(Claim claim) {
+    Member worker = router.view().member(requireNonNull(claim.worker()));
+    return worker == null || state.level < OwnerMessage.Orphan.FROM_LEVEL
+        ? claim
+        : claim.inCustodyOf(worker, state.era());
+  }
+
+  /** Answers false, having changed nothing, if the claim of this removed worker is not to wait. */
+  boolean park(Claim claim) {
+    PeerId worker = requireNonNull(claim.worker());
+    long nowMs = loop.wallMs();
+    long ranMs = state.suspectedAtMs.getOrDefault(worker, nowMs) - claim.grantedAtMs();
+    if (claim.state() != Claim.State.RUNNING
+        || !claim.mayHaveStarted()
+        || router.view().stopped(worker)
+        || state.patienceMs(claim, ranMs) == 0) {
+      return false;
+    }
+    TaskQueue queue = state.queueOf(claim.task());
+    long usedMs = Math.clamp(queue.lanePart.meter().presumedMs(claim.number()), 0, claim.allowanceMs());
+    // What it has used goes on to the root, or its lane would have that as lag to spend again.
+    Purse purse = queue.lanePart.purse();
+    var _ = purse.settle(claim.allowanceMs(), 0);
+    long owedMs = -purse.delegate(-usedMs);
+    state.setClaim(claim.task(), claim.parked(new Claim.Absence(nowMs, ranMs, owedMs)));
+    return true;
+  }
+
+  /** Call it after the view's fence. */
+  public void viewChanged() {
+    if (state.level >= OwnerMessage.Orphan.FROM_LEVEL) {
+      state.claims.values().stream()
+          .filter(claim -> claim.holdsSlots() && claim.custody() == null)
+          .toList()
+          .forEach(
+              claim -> {
+                state.setClaim(claim.task(), withCustody(claim));
+                batch.use();
+              });
+    }
+    for (Plea plea : List.copyOf(pleas.values())) {
+      if (router.view().member(plea.heir()) == null) {
+        waitAnew(claimOf(plea));
+      }
+    }
+    review(true);
+  }
+
+  /** Its heir has been heard from, so this is another absence. */
+  private void waitAnew(Claim claim) {
+    forget(claim.task());
+    Claim.Absence last = requireNonNull(claim.absence());
+    state.setClaim(
+        claim.task(), claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs())));
+    batch.use();
+  }
+
+  public void tick() {
+    review(loop.nowMs() >= askHeirsAtMs);
+  }
+
+  /**
+   * A successor that lacks the run says so when it is asked, as after a reboot. So only a claim
+   * that has none needs a timeout.
+   */
+  private void review(boolean ask) {
+    if (state.parkedClaims.isEmpty() || !batch.writable()) {
+      return;
+    }
+    askHeirsAtMs = ask ? loop.nowMs() + ASK_HEIRS_EVERY_MS : askHeirsAtMs;
+    for (TaskRef task : List.copyOf(state.parkedClaims)) {
+      Claim claim = requireNonNull(state.claims.get(task));
+      Member successor = successorOf(claim);
+      if (patienceMs(claim) == 0 || (successor == null && leftMs(claim) <= 0)) {
+        lose.accept(claim);
+      } else if (successor != null && ask && !pleas.containsKey(task)) {
+        outbox.to(successor.id()).checks().add(new WorkerMessage.Check(task, claim.number(), false));
+      }
+    }
+  }
+
+  private long patienceMs(Claim parked) {
+    return state.patienceMs(parked, requireNonNull(parked.absence()).ranMs());
+  }
+
+  /** A date that jumps back must not make it wait for ever. */
+  private long leftMs(Claim parked) {
+    return patienceMs(parked) - Math.abs(loop.wallMs() - requireNonNull(parked.absence()).sinceMs());
+  }
+
+  /** The member that has its worker's disk, or an empty folder in place of that. */
+  private @Nullable Member successorOf(Claim claim) {
+    Claim.Custody custody = requireNonNull(claim.custody());
+    Roster roster = router.view().roster();
+    Member heir = roster.onDisk(custody.disk());
+    return heir != null ? heir : roster.newOn(custody.node());
+  }
+
+  boolean succeeds(PeerId worker, Claim parked) {
+    Member successor = successorOf(parked);
+    return successor != null && successor.id().equals(worker);
+  }
+
+  /** A sender that the view lacks is fenced, or is new and will ask again. */
+  public void receive(PeerId sender, OwnerMessage.Adopt request) {
+    Member heir = router.view().member(sender);
+    if (heir != null) {
+      request.orphans().forEach(orphan -> consider(heir, orphan));
+    }
+  }
+
+  private void consider(Member heir, OwnerMessage.Orphan orphan) {
+    Claim claim = state.claims.get(orphan.task());
+    if (claim == null || !mayAdopt(heir, orphan, claim)) {
+      answer(heir.id(), orphan, 0);
+    } else if (claim.state() == Claim.State.PARKED) {
+      TaskQueue queue = state.queueOf(claim.task());
+      Plea plea =
+          new Plea(heir.id(), orphan, queue.key().lane(), queue.lanePart.shapeOf(queue), claim.slots());
+      count(plea, 1);
+      count(pleas.put(claim.task(), plea), -1);
+    } else if (heir.id().equals(claim.worker())) {
+      answer(heir.id(), orphan, claim.allowanceMs());
+    }
+  }
+
+  private boolean mayAdopt(Member heir, OwnerMessage.Orphan orphan, Claim claim) {
+    Claim.Custody custody = claim.custody();
+    return claim.number() == orphan.claim()
+        && claim.state() != Claim.State.CANCELLED
+        && custody != null
+        && custody.disk() == heir.disk()
+        && !state.hasGoneBackAfter(custody.era());
+  }
+
+  /**
+   * Grants what the shard can pay for and has permits for. The test is for those of the lane's
+   * limits. Call it before any new task is granted.
+   */
+  public void grant(Predicate<Plea> hasPermits) {
+    if (pleas.isEmpty() || !batch.writable() || !batch.room().atLeast(Room.RESERVE)) {
+      return;
+    }
+    for (Plea plea : List.copyOf(pleas.values())) {
+      if (affordable(plea) && (plea.orphan().ended() || (jobHasRoom(plea) && hasPermits.test(plea)))) {
+        adopt(plea);
+      }
+    }
+  }
+
+  private boolean affordable(Plea plea) {
+    // After a restore the root may not even have what it owes.
+    return state.ledgers.balance(Currency.SLOT_TIME) >= state.owedMs()
+        && queueOf(plea).lanePart.purse().canRaise(plea.escrowMs() - claimOf(plea).owedMs());
+  }
+
+  private boolean jobHasRoom(Plea plea) {
+    TaskQueue queue = queueOf(plea);
+    return queue.limit == null || queue.limit.spare() > 0;
+  }
+
+  private void adopt(Plea plea) {
+    Claim claim = claimOf(plea);
+    Member heir = requireNonNull(router.view().member(plea.heir()));
+    state.setClaim(claim.task(), claim.adoptedBy(heir, plea.escrowMs()));
+    forget(claim.task());
+    // Its past use comes from the root, so that the lane's lag stays as it is.
+    LanePart lanePart = queueOf(plea).lanePart;
+    lanePart.purse().delegate(plea.orphan().usedMs());
+    lanePart.purse().deposit(plea.escrowMs());
+    lanePart.meter().adopted(claim.number(), plea.orphan().usedMs());
+    answer(heir.id(), plea.orphan(), plea.escrowMs());
+  }
+
+  private void answer(PeerId heir, OwnerMessage.Orphan orphan, long allowanceMs) {
+    var answer = new WorkerMessage.Adoption(state.shard, orphan.claim(), allowanceMs);
+    batch.afterCommit(() -> router.send(heir, answer));
+  }
+
+  void forget(TaskRef task) {
+    count(pleas.remove(task), -1);
+  }
+
+  /** A run that waits for permits is first in line, at its lane's decider and its job's issuer. */
+  private void count(@Nullable Plea plea, int sign) {
+    if (plea != null && !plea.orphan().ended()) {
+      TaskQueue queue = queueOf(plea);
+      queue.lanePart.meter().expect(plea.shape(), sign * plea.slots());
+      queue.adopting += sign;
+      if (queue.limit != null) {
+        state.limits.changed(queue.limit);
+      }
+    }
+  }
+
+  /** What the root owes to parked claims, and what their heirs ask for beyond that. */
+  public long wantedMs() {
+    return state.owedMs()
+        + pleas.values().stream()
+            .mapToLong(plea -> Math.max(0, plea.escrowMs() - claimOf(plea).owedMs()))
+            .sum();
+  }
+
+  /** Null unless the task is parked. */
+  public @Nullable Explanation explain(TaskRef task) {
+    Claim claim = state.claims.get(task);
+    if (claim == null || claim.state() != Claim.State.PARKED) {
+      return null;
+    }
+    Plea plea = pleas.get(task);
+    if (plea == null) {
+      return new Explanation(
+          Explanation.Cause.PEER_SILENT,
+          "Its peer %s fell silent, and was removed. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
+              .formatted(claim.host(), Times.roughly(leftMs(claim)), claim.attempts().size()));
+    }
+    String lack =
+        !affordable(plea)
+            ? "shard " + state.shard + " has the allowance"
+            : jobHasRoom(plea)
+                ? "its lane's cap or sure share has room"
+                : "its job's limit has room";
+    return new Explanation(
+        Explanation.Cause.PEER_SILENT,
+        "Its peer %s was silent, and is back. It is suspended there, and goes on once %s."
+            .formatted(claim.host(), lack));
+  }
+
+  private Claim claimOf(Plea plea) {
+    return requireNonNull(state.claims.get(plea.orphan().task()));
+  }
+
+  private TaskQueue queueOf(Plea plea) {
+    return state.queueOf(plea.orphan().task());
+  }
+}
