@@ -107,7 +107,13 @@ public final class Adoptions {
     }
     for (Plea plea : List.copyOf(pleas.values())) {
       if (router.view().member(plea.heir()) == null) {
-        waitAnew(claimOf(plea));
+        Claim claim = claimOf(plea);
+        forget(claim.task());
+        if (router.view().stopped(plea.heir())) {
+          lose.accept(claim);
+        } else {
+          waitAnew(claim);
+        }
       }
     }
     review(true);
@@ -115,7 +121,6 @@ public final class Adoptions {
 
   /** Its heir has been heard from, so this is another absence. */
   private void waitAnew(Claim claim) {
-    forget(claim.task());
     Claim.Absence last = requireNonNull(claim.absence());
     state.setClaim(
         claim.task(), claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs())));
@@ -135,8 +140,8 @@ public final class Adoptions {
       return;
     }
     askHeirsAtMs = ask ? loop.nowMs() + ASK_HEIRS_EVERY_MS : askHeirsAtMs;
-    for (TaskRef task : List.copyOf(state.parkedClaims)) {
-      Claim claim = requireNonNull(state.claims.get(task));
+    for (Claim claim : state.parkedClaims.stream().map(state.claims::get).toList()) {
+      TaskRef task = claim.task();
       Member successor = successorOf(claim);
       if (patienceMs(claim) == 0 || (successor == null && leftMs(claim) <= 0)) {
         lose.accept(claim);

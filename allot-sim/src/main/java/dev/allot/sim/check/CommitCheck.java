@@ -114,7 +114,7 @@ public final class CommitCheck implements Observer {
         .forEach(queue -> laneByQueue.put(term.shard(), queue.id(), queue.key().lane()));
     for (Claim claim : changes.claims()) {
       PeerId worker = claim.worker();
-      if (worker != null) {
+      if (worker != null && claim.holdsSlots()) {
         RECOVERY.require(
             !views.removedBy(worker, changes.fencedEpoch()),
             "%s is fenced, but has %s",

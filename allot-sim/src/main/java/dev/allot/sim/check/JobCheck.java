@@ -62,6 +62,18 @@ public final class JobCheck implements Observer {
           taskId,
           earlier);
     }
+    checkLimit(request);
+  }
+
+  @Override
+  public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
+    TaskStory.Run run = runs.open(taskId, attempt);
+    if (run.adopted) {
+      checkLimit(run.story.request());
+    }
+  }
+
+  private void checkLimit(TaskRequest request) {
     if (request.maxRunning() != null) {
       // What a removed peer still runs is beyond the pool's reach, and does not count.
       List<TaskStory.Run> open =

@@ -1,5 +1,7 @@
 package dev.allot.sim.check;
 
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.PLACEMENT;
 import static dev.allot.sim.check.Promise.SUSPENSION;
@@ -40,6 +42,8 @@ public final class RunCheck implements Observer {
   private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
   private final Map<PeerId, TaskWait> taskWaits = new HashMap<>();
   private final Set<Attempt> killedByTaskWait = new HashSet<>();
+  private final Map<Attempt, TaskStory.Run> started = new LinkedHashMap<>();
+  private int adoptions;
   private int repeatedRuns;
   private int runsCutShort;
   private int suspensions;
@@ -120,6 +124,7 @@ public final class RunCheck implements Observer {
       checkLeases(taskId, run);
     }
     story.runs.add(run);
+    started.put(new Attempt(taskId, attempt), run);
     running.put(new Attempt(taskId, attempt), run);
     occupy(machine, run);
     checkCaps(run);
@@ -174,13 +179,58 @@ public final class RunCheck implements Observer {
   public void runResumed(Machine machine, PeerId peer, String taskId, int attempt) {
     TaskStory.Run run = open(taskId, attempt);
     SUSPENSION.require(run.suspended(), "%s resumes %s, which is not suspended", machine, taskId);
+    RECOVERY.require(
+        run.peer.equals(requireNonNull(pool.host(machine.index()).peer()).id()),
+        "%s thaws %s, which it has not adopted",
+        machine,
+        run.story);
+    ONE_RESULT.require(
+        !run.adopted || run.story.runs.getLast().equals(run),
+        "%s thaws an attempt of %s that was given up",
+        machine,
+        run.story);
     run.setSuspended(pool.world().nowMicros(), false);
     suspended.remove(run);
     occupy(machine, run);
     checkCaps(run);
   }
 
-  private TaskStory.Run open(String taskId, int attempt) {
+  /** An heir has heard of its committed adoption of an attempt, with this escrow. */
+  void adopted(Machine machine, PeerId heir, String taskId, int attempt, long allowanceMs) {
+    TaskStory.Run run = requireNonNull(started.get(new Attempt(taskId, attempt)));
+    boolean ended = run.endMicros >= 0;
+    RECOVERY.require(ended || run.suspended(), "%s ran on under no incarnation", run.story);
+    double ranMicros = run.progress.ranMicrosAt(ended ? run.endMicros : pool.world().nowMicros());
+    CONSERVATION.require(
+        allowanceMs * 1000 >= ranMicros * run.slots,
+        "an escrow of %d does not cover %s",
+        allowanceMs,
+        run.story);
+    run.peer = heir;
+    run.adopted = true;
+    workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(heir);
+    adoptions++;
+  }
+
+  /** The tasks that run on these machines, each with the time since its attempt began. */
+  public Map<TaskStory, Long> agesMsOn(List<Machine> machines) {
+    Map<TaskStory, Long> agesMs = new LinkedHashMap<>();
+    for (TaskStory.Run run : started.values()) {
+      if (run.endMicros < 0
+          && !gone(run.peer)
+          && machines.stream()
+              .anyMatch(each -> workersOfProcess.getOrDefault(each, Set.of()).contains(run.peer))) {
+        agesMs.put(run.story, (pool.world().nowMicros() - run.startMicros) / 1000);
+      }
+    }
+    return agesMs;
+  }
+
+  public int adoptions() {
+    return adoptions;
+  }
+
+  TaskStory.Run open(String taskId, int attempt) {
     TaskStory.Run run = running.get(new Attempt(taskId, attempt));
     ONE_RESULT.require(
         run != null, "attempt %d of %s has not started, or has ended", attempt, taskId);

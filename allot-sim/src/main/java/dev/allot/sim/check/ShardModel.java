@@ -1,5 +1,6 @@
 package dev.allot.sim.check;
 
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
 import static java.util.Objects.requireNonNull;
@@ -30,6 +31,7 @@ final class ShardModel {
   private final int shard;
   private final Map<Flow, Long> totals = new HashMap<>();
   private final Map<TaskRef, Long> chargedByOpenTask = new HashMap<>();
+  private final Map<TaskRef, Claim> claims = new HashMap<>();
   private final Map<Long, Long> tailByQueue = new HashMap<>();
   private final RangeSet<Long> shelvedSinceOpening = TreeRangeSet.create();
   private final Map<Account, Long> balances = new HashMap<>();
@@ -88,6 +90,7 @@ final class ShardModel {
       requireKept(term, queue.key(), tailByQueue.getOrDefault(queue.id(), 0L), queue.tail());
     }
     chargedByOpenTask.clear();
+    claims.clear();
     shelvedSinceOpening.add(Range.closedOpen(0L, state.nextQueue()));
     apply(state);
   }
@@ -166,6 +169,7 @@ final class ShardModel {
             throw CONSERVATION.broken("%s holds %d", account, balance);
           }
         });
+    checkEscrow(changes);
     long riseMs = 0;
     for (TaskRef task : changes.closedClaims()) {
       riseMs -= requireNonNullElse(chargedByOpenTask.remove(task), 0L);
@@ -175,6 +179,27 @@ final class ShardModel {
       riseMs += chargedMs - requireNonNullElse(chargedByOpenTask.put(claim.task(), chargedMs), 0L);
     }
     return riseMs;
+  }
+
+  /** Escrow holds what open claims do, and the root what parked ones have used. */
+  private void checkEscrow(ShardRecord changes) {
+    changes.closedClaims().forEach(claims::remove);
+    changes.claims().forEach(claim -> claims.put(claim.task(), claim));
+    long allowedMs = 0;
+    long owedMs = 0;
+    for (Claim claim : claims.values()) {
+      allowedMs += claim.allowanceMs();
+      owedMs += claim.owedMs();
+      RECOVERY.require(claim.holdsSlots() || claim.allowanceMs() == 0, "no member holds %s", claim);
+    }
+    long escrowMs = 0;
+    for (Map.Entry<Account, Long> each : balances.entrySet()) {
+      escrowMs += each.getKey().kind() == Account.Kind.ESCROW ? each.getValue() : 0;
+    }
+    CONSERVATION.require(
+        escrowMs == allowedMs, "shard %d has %d in escrow for claims of %d", shard, escrowMs, allowedMs);
+    long rootMs = balances.getOrDefault(Account.root(shard), 0L);
+    CONSERVATION.require(rootMs >= owedMs, "shard %d owes %d, and has %d", shard, owedMs, rootMs);
   }
 
   private void raise(Flow flow, long total) {

@@ -103,7 +103,6 @@ public final class TaskStory {
   /** One start, by the worker's own record. */
   static final class Run {
     final TaskStory story;
-    final PeerId peer;
     final int attempt;
     final String lane;
     final int slots;
@@ -113,6 +112,11 @@ public final class TaskStory {
 
     /** The same at full speed throughout, as a command that waits for a clock makes it. */
     final Odometer unslowed;
+
+    /** The incarnation that started it, or that last heard that it has adopted it. */
+    PeerId peer;
+
+    boolean adopted;
 
     long endMicros = -1;
 

@@ -94,6 +94,10 @@ final class Teams {
     maker.drawLarge(count, label).forEach(task -> send(List.of(task)));
   }
 
+  void insistOn(List<TaskStory> batch) {
+    submitter.send(batch, true);
+  }
+
   /** Whether the pool has all the tasks that the teams insist on. */
   boolean allAccepted() {
     return pipelines.allAccepted() && probes.stream().allMatch(probe -> probe.id() != null);
@@ -157,7 +161,7 @@ final class Teams {
         (api, reply) -> api.jobPage(null, null, reply), _ -> {}, Teams::expectUnavailable);
   }
 
-  private void followUp(TaskStory story) {
+  void followUp(TaskStory story) {
     String id = story.id();
     if (id == null || dice.chance(0.2)) {
       submitter.send(List.of(story), false);

@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.task.OwnerMessage;
+import dev.allot.sim.check.AdoptionCheck;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.ApiError;
@@ -186,6 +188,7 @@ public final class Trial {
             views,
             commits,
             runs,
+            new AdoptionCheck(runs),
             jobs,
             new UndoCheck(),
             new CordonCheck(),
@@ -279,6 +282,8 @@ public final class Trial {
       jobFeed.stop();
       listings.stop();
       demandThatOnlyServiceAges(retention);
+    } else if (LongRuns.drawnBy(seed)) {
+      outliveSilences();
     } else if (pool.stableHosts().size() <= Repairs.MOST_PEERS) {
       if (RepairEnding.STOP_BEHIND_A_SPLIT.drawnBy(seed)) {
         plan(stops::askBehindASplit);
@@ -290,6 +295,21 @@ public final class Trial {
         plan(repairs::wearDown);
       }
     }
+  }
+
+  private void outliveSilences() {
+    Dice own = new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode() + 1));
+    LongRuns longRuns = new LongRuns(pool, scenario, tasks, runs, jobs, teams, own, log);
+    longRuns.begin();
+    if (own.chance(0.5) && views.latest().level() >= OwnerMessage.Orphan.FROM_LEVEL) {
+      longRuns.silenceBriefly();
+    } else {
+      longRuns.silenceRoughly();
+      teams.setWorking(own.chance(0.5));
+      weatherAStorm();
+    }
+    longRuns.awaitResults();
+    demandHealing("long runs have lost their workers");
   }
 
   private void weatherAStorm() {
@@ -472,6 +492,7 @@ public final class Trial {
             runs.repeatedRuns(),
             runs.suspensions(),
             runs.suspensionsCutShort(),
+            runs.adoptions(),
             operator.acted() ? 1 : 0);
     return new Verdict(
         seed,

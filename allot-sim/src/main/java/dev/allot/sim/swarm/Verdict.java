@@ -23,8 +23,9 @@ public record Verdict(
       long repeatedRuns,
       long suspensions,
       long suspensionsCutShort,
+      long adoptions,
       long trialsWithOperator) {
-    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0);
+    public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     public Tally plus(Tally other) {
       return new Tally(
@@ -35,6 +36,7 @@ public record Verdict(
           repeatedRuns + other.repeatedRuns,
           suspensions + other.suspensions,
           suspensionsCutShort + other.suspensionsCutShort,
+          adoptions + other.adoptions,
           trialsWithOperator + other.trialsWithOperator);
     }
 
@@ -42,7 +44,7 @@ public record Verdict(
     public String toString() {
       return String.format(
           Locale.ROOT,
-          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d slowed or suspended (%,d cut short), %,d needed an operator",
+          "%,d simulated s, %,d events, %,d faults, %,d results, %,d repeated runs, %,d slowed or suspended (%,d cut short), %,d adopted, %,d needed an operator",
           simulatedMs / 1000,
           events,
           faults,
@@ -50,6 +52,7 @@ public record Verdict(
           repeatedRuns,
           suspensions,
           suspensionsCutShort,
+          adoptions,
           trialsWithOperator);
     }
   }

@@ -35,6 +35,7 @@ class SwarmTest {
     assertThat(summary.tally().repeatedRuns()).isGreaterThan(summary.seeds());
     assertThat(summary.tally().suspensions()).isGreaterThan(5 * summary.seeds());
     assertThat(summary.tally().suspensionsCutShort()).isGreaterThan(summary.seeds());
+    assertThat(summary.tally().adoptions()).isGreaterThan(summary.seeds() / 10);
   }
 
   @Test

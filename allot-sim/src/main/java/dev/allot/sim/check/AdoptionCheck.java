@@ -1,0 +1,57 @@
+package dev.allot.sim.check;
+
+import static dev.allot.sim.check.Promise.CONSERVATION;
+import static dev.allot.sim.check.Promise.RECOVERY;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.env.PeerId;
+import dev.allot.shard.ShardFacts;
+import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.ShardRecord;
+import dev.allot.task.TaskId;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.worker.Adopted;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Holds what heirs believe to what shards have committed, and tells the runs' check of it. */
+public final class AdoptionCheck implements Observer {
+  private static final long MINUTE_MS = 60_000;
+
+  private final RunCheck runs;
+  private final Map<Grant, Claim> committed = new HashMap<>();
+
+  private record Grant(int shard, long claim, PeerId heir) {}
+
+  public AdoptionCheck(RunCheck runs) {
+    this.runs = runs;
+  }
+
+  @Override
+  public void fact(Machine machine, PeerId peer, Record fact) {
+    switch (fact) {
+      case ShardFacts.Opened opened -> note(opened.shard(), opened.state());
+      case ShardFacts.Committed batch -> note(batch.shard(), batch.changes());
+      case Adopted(int shard, long number) -> {
+        Claim claim = committed.get(new Grant(shard, number, peer));
+        CONSERVATION.require(
+            claim != null, "%s adopts claim %d with no committed escrow", machine, number);
+        String taskId = new TaskId(shard, requireNonNull(claim).task()).toString();
+        runs.adopted(machine, peer, taskId, claim.attempts().size(), claim.allowanceMs());
+      }
+      default -> {}
+    }
+  }
+
+  private void note(int shard, ShardRecord changes) {
+    for (Claim claim : changes.claims()) {
+      Claim.Absence absence = claim.absence();
+      if (absence != null) {
+        RECOVERY.require(absence.ranMs() >= MINUTE_MS, "a brief run is waited for: %s", claim);
+      } else if (claim.wasAdopted()) {
+        committed.putIfAbsent(new Grant(shard, claim.number(), requireNonNull(claim.worker())), claim);
+      }
+    }
+  }
+}

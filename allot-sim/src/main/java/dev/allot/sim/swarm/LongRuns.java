@@ -1,0 +1,180 @@
+package dev.allot.sim.swarm;
+
+import static dev.allot.sim.check.Promise.PROGRESS;
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.sim.check.JobCheck;
+import dev.allot.sim.check.RunCheck;
+import dev.allot.sim.check.TaskCheck;
+import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Fills a pool with tasks that are worth waiting for, and then silences their workers. */
+final class LongRuns {
+  private static final double SEEDS = 0.25;
+  private static final long WORTH_A_WAIT_MS = 61_000;
+  private static final int MOST_IN_A_LANE = 12;
+
+  /** Enough for a lane's tasks to run one by one, and each to be parked and lost once. */
+  private static final long DRAIN_MS = 3_600_000;
+
+  private final SimulatedPool pool;
+  private final World world;
+  private final Scenario scenario;
+  private final TaskCheck tasks;
+  private final RunCheck runs;
+  private final JobCheck jobs;
+  private final Teams teams;
+  private final Dice dice;
+  private final Consumer<String> log;
+  private final List<TaskStory> stories = new ArrayList<>();
+  private final List<TaskStory> survivors = new ArrayList<>();
+
+  LongRuns(SimulatedPool pool, Scenario scenario, TaskCheck tasks, RunCheck runs, JobCheck jobs, Teams teams, Dice dice, Consumer<String> log) {
+    this.pool = pool;
+    world = pool.world();
+    this.scenario = scenario;
+    this.tasks = tasks;
+    this.runs = runs;
+    this.jobs = jobs;
+    this.teams = teams;
+    this.dice = dice;
+    this.log = log;
+  }
+
+  /** The seed alone decides, and no other ending loses a seed to this one. */
+  static boolean drawnBy(long seed) {
+    return Stream.of(RepairEnding.values()).noneMatch(ending -> ending.drawnBy(seed))
+        && new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode())).chance(SEEDS);
+  }
+
+  /** More wait than limits admit, and will take the permits of those that are parked. */
+  void begin() {
+    List<String> lanes =
+        scenario.lanes().leaves().stream()
+            .filter(lane -> scenario.lanes().timeLimitMs(lane) == Long.MAX_VALUE)
+            .toList();
+    for (String lane : dice.someOf(lanes, 2)) {
+      int cap = Math.min(scenario.lanes().capOver(lane), MOST_IN_A_LANE);
+      boolean limited = dice.chance(0.3);
+      TaskRequest.Builder common = TaskRequest.builder(lane);
+      if (limited) {
+        common.job("long" + stories.size()).maxRunning(dice.between(2, 4));
+      }
+      List<TaskStory> batch =
+          Stream.generate(() -> tasks.create(draw(common.build()), Long.MAX_VALUE))
+              .limit(limited ? 6 : Math.min(cap + dice.between(1, 3), MOST_IN_A_LANE))
+              .toList();
+      if (limited) {
+        jobs.planned(batch);
+      }
+      stories.addAll(batch);
+      teams.insistOn(batch);
+    }
+    world.runForMs(dice.between(55_000, 75_000));
+  }
+
+  /** Some end as their worker falls silent. */
+  private TaskRequest draw(TaskRequest common) {
+    long lengthMs = dice.between(65_000, dice.chance(0.3) ? 85_000 : 200_000);
+    TaskRequest.Builder task = common.toBuilder();
+    if (dice.chance(0.5)) {
+      task.sleepMs(lengthMs);
+    } else {
+      task.command(List.of(dice.oneOf(List.of("sleep", "stubborn")), "" + lengthMs / 1e3));
+    }
+    return task.atMostOnce(dice.chance(0.4) ? true : null)
+        .suspend(dice.chance(0.1) ? false : null)
+        .build();
+  }
+
+  /** Every long run there must go on as the same attempt. */
+  void silenceBriefly() {
+    List<Machine> silent = Faults.machines(drawVictims());
+    runs.agesMsOn(silent)
+        .forEach(
+            (story, ageMs) -> {
+              if (ageMs >= WORTH_A_WAIT_MS && stories.contains(story)) {
+                survivors.add(story);
+              }
+            });
+    for (int left = dice.between(1, 2); left > 0; left--) {
+      endure(silence(silent), dice.between(16_000, left == 1 ? 50_000 : 20_000));
+      world.runForMs(dice.logBetween(1, 5_000));
+    }
+  }
+
+  /** Adds timeouts, cancels and reboots. The last silence ends just as a storm may begin. */
+  void silenceRoughly() {
+    for (int left = dice.between(0, 2); left > 0; left--) {
+      List<SimulatedHost> victims = drawVictims();
+      for (TaskStory story : dice.someOf(stories, dice.between(0, 6))) {
+        world.afterMs(dice.between(10_000, 40_000), () -> teams.followUp(story));
+      }
+      endure(silence(Faults.machines(victims)), dice.between(16_000, 120_000));
+      if (dice.chance(0.2)) {
+        log.accept("fault: reboot " + victims);
+        victims.forEach(host -> host.machine().crash());
+        victims.forEach(pool::start);
+      }
+      world.runForMs(dice.logBetween(1, 10_000));
+    }
+    Faults.Strike last = silence(Faults.machines(drawVictims()));
+    log.accept("fault: " + last.description());
+    world.runForMs(dice.between(10_000, 40_000));
+    last.undo().run();
+  }
+
+  /** One peer, or all that hold no shard and no vote. */
+  private List<SimulatedHost> drawVictims() {
+    List<SimulatedHost> workers =
+        pool.hosts().stream().filter(host -> host.group().workerOnly()).toList();
+    List<SimulatedHost> busy =
+        pool.hosts().stream()
+            .filter(host -> !runs.agesMsOn(List.of(host.machine())).isEmpty())
+            .toList();
+    return !workers.isEmpty() && dice.chance(0.5)
+        ? workers
+        : List.of(dice.oneOf(busy.isEmpty() ? pool.hosts() : busy));
+  }
+
+  private Faults.Strike silence(List<Machine> machines) {
+    if (dice.chance(0.5)) {
+      return new Faults.Strike("cut off " + machines, world.network().split(machines)::heal);
+    }
+    machines.forEach(Machine::pause);
+    return new Faults.Strike("pause " + machines, () -> machines.forEach(Machine::resume));
+  }
+
+  private void endure(Faults.Strike strike, long forMs) {
+    log.accept("fault: " + strike.description());
+    world.runForMs(forMs);
+    log.accept("undo: " + strike.description());
+    strike.undo().run();
+  }
+
+  void awaitResults() {
+    PROGRESS.require(
+        pool.await(() -> stories.stream().allMatch(story -> story.outcome() != null), DRAIN_MS),
+        "long tasks have no result: %s",
+        stories);
+    for (TaskStory story : survivors) {
+      Task task = requireNonNull(story.outcome());
+      PROGRESS.require(
+          task.state() == Task.State.SUCCEEDED && task.attempts() == 1,
+          "%s did not outlast a brief silence: %s",
+          story,
+          task);
+    }
+  }
+}
