@@ -61,7 +61,7 @@ public record Lanes(
       @Nullable Boolean suspend,
       @Nullable Boolean preemptible,
       @Nullable String fileQuota,
-@Since(7) @Nullable String lostAfter) {
+      @Since(7) @Nullable String lostAfter) {
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -123,7 +123,19 @@ public record Lanes(
     }
 
     public Node withLostAfter(@Nullable String time) {
-      return new Node(weight, cap, paused, shards, lanes, maxWaiting, account, timeLimit, suspend, preemptible, fileQuota, time);
+      return new Node(
+          weight,
+          cap,
+          paused,
+          shards,
+          lanes,
+          maxWaiting,
+          account,
+          timeLimit,
+          suspend,
+          preemptible,
+          fileQuota,
+          time);
     }
 
     private Node with(
@@ -134,7 +146,18 @@ public record Lanes(
         @Nullable Boolean evictable,
         @Nullable String quota) {
       return new Node(
-          weight, cap, paused, shards, below, maxWaiting, runAs, limit, slowable, evictable, quota, lostAfter);
+          weight,
+          cap,
+          paused,
+          shards,
+          below,
+          maxWaiting,
+          runAs,
+          limit,
+          slowable,
+          evictable,
+          quota,
+          lostAfter);
     }
 
     /** Those that are set, by their names in the lane file. */

@@ -46,17 +46,24 @@ final class PermitPulls {
    * each limit. They ran once, so they go before any other shard's grants.
    */
   void adopt(OwnedShard owned) {
-    owned.shard.adoptions().grant(plea -> {
-      boolean covered = true;
-      for (Limit limit : limits.limitsOn(plea.lane(), plea.shape().neverSlowed())) {
-        covered &= limit.slotsFor(limits.usable(owned, limit)) >= plea.slots();
-        long lacking = limit.price(plea.slots()) - limits.unused(owned, limit);
-        if (lacking > 0) {
-          adoptionAsks.ask(owned.shard.id(), limit, new ShardLoad.PermitWant(limit.currency(), true, lacking));
-        }
-      }
-      return covered;
-    });
+    owned
+        .shard
+        .adoptions()
+        .grant(
+            plea -> {
+              boolean covered = true;
+              for (Limit limit : limits.limitsOn(plea.lane(), plea.shape().neverSlowed())) {
+                covered &= limit.slotsFor(limits.usable(owned, limit)) >= plea.slots();
+                long lacking = limit.price(plea.slots()) - limits.unused(owned, limit);
+                if (lacking > 0) {
+                  adoptionAsks.ask(
+                      owned.shard.id(),
+                      limit,
+                      new ShardLoad.PermitWant(limit.currency(), true, lacking));
+                }
+              }
+              return covered;
+            });
   }
 
   /** Asks for what the shard's grants lack. */

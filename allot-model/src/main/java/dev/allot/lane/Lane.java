@@ -1,11 +1,11 @@
 package dev.allot.lane;
 
-import dev.allot.api.Since;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.KeyPlaces;
+import dev.allot.api.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -56,7 +56,7 @@ public record Lane(
     long heldSince,
     @Nullable Boolean preemptible,
     @Nullable String fileQuota,
-@Since(7) @Nullable Long lostAfterMs) {
+    @Since(7) @Nullable Long lostAfterMs) {
 
   public static final int ROOT = 0;
   public static final int DEFAULT_SHARDS = 4;
@@ -102,7 +102,7 @@ public record Lane(
         -1,
         null,
         null,
-null);
+        null);
   }
 
   Lane closed(int newParent, String newPath, boolean nowPaused) {
@@ -127,7 +127,7 @@ null);
         heldSince,
         preemptible,
         fileQuota,
-lostAfterMs);
+        lostAfterMs);
   }
 
   /** With new permits, minted where the last were. */
@@ -169,7 +169,7 @@ lostAfterMs);
         newHeldSince,
         preemptible,
         fileQuota,
-lostAfterMs);
+        lostAfterMs);
   }
 
   /** This group, closed, with the settings of the lane that has or last had its path. */
@@ -195,7 +195,7 @@ lostAfterMs);
         heldSince,
         heir.preemptible,
         heir.fileQuota,
-heir.lostAfterMs);
+        heir.lostAfterMs);
   }
 
   /** This leaf under a group of its own path, from which it inherits every setting. */
@@ -221,7 +221,7 @@ heir.lostAfterMs);
         heldSince,
         null,
         null,
-null);
+        null);
   }
 
   /**
@@ -254,7 +254,7 @@ null);
         heldSince,
         preemptible,
         fileQuota,
-lostAfterMs);
+        lostAfterMs);
   }
 
   /** Every number of shards that it has had, rising. */

@@ -106,7 +106,7 @@ final class LaneListing {
             old == null ? entry.serial() : old.heldSince(),
             node.preemptible(),
             node.fileQuota(),
-LaneRules.lostAfterMs(node));
+            LaneRules.lostAfterMs(node));
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;

@@ -130,7 +130,8 @@ public final class LaneTree {
             CapMint.byId(0),
             0,
             null,
-            null,null);
+            null,
+            null);
     return new LaneTree(new Stored(0, List.of(root), 1, 0, List.of()));
   }
 
@@ -439,7 +440,7 @@ public final class LaneTree {
         lane.neverSlowed() ? false : null,
         lane.preemptible(),
         lane.fileQuota(),
-lane.lostAfterMs() == null ? null : Times.format(lane.lostAfterMs()));
+        lane.lostAfterMs() == null ? null : Times.format(lane.lostAfterMs()));
   }
 
   @Override

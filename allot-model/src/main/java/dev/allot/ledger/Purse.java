@@ -1,9 +1,9 @@
 package dev.allot.ledger;
 
-import java.util.function.LongSupplier;
 import dev.allot.lane.Lane;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * One lane's accounts on one shard, and every way in which units move through them.

@@ -60,8 +60,8 @@ public sealed interface OwnerMessage extends Message {
   record NeverSent(int shard, List<Outcome> givenBack) implements OwnerMessage {}
 
   /**
-   * Asks for claims that were granted to an earlier incarnation on the sender's disk. It is repeated
-   * until each has a {@link WorkerMessage.Adoption}.
+   * Asks for claims that were granted to an earlier incarnation on the sender's disk. It is
+   * repeated until each has a {@link WorkerMessage.Adoption}.
    */
   @Since(7)
   record Adopt(int shard, List<Orphan> orphans) implements OwnerMessage {}

@@ -32,7 +32,8 @@ public sealed interface WorkerMessage extends Message {
   record Notice(int shard, long upToClaim, List<Assignment> commands) implements WorkerMessage {}
 
   /**
-   * Asks whether the worker has a claim, whose assignment may have been lost or which is parked, or tells it to stop.
+   * Asks whether the worker has a claim, whose assignment may have been lost or which is parked, or
+   * tells it to stop.
    */
   record Check(TaskRef task, long claim, boolean stop) {
     /** Being slowed or suspended makes a task's grace period at most this many times as long. */

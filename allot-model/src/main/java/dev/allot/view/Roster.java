@@ -147,7 +147,8 @@ public final class Roster {
   public @Nullable Member newOn(@Nullable NodeId node) {
     return node == null
         ? null
-        : Iterables.find(byNode.get().getOrDefault(Optional.of(node), List.of()), Member::newDisk, null);
+        : Iterables.find(
+            byNode.get().getOrDefault(Optional.of(node), List.of()), Member::newDisk, null);
   }
 
   /** The members with this peer's disk or node id, in that order. */

@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.env.Loop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -10,6 +9,7 @@ import dev.allot.dispatch.DispatchMessage;
 import dev.allot.dispatch.Dispatcher;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
+import dev.allot.env.Loop;
 import dev.allot.env.Message;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -72,7 +72,15 @@ final class Duties {
     if (url != null) {
       context.loop().everyMs(TELL_URL_MS, () -> tellOwnUrl(context.self(), url));
     }
-    worker = new Worker(context, new LastingLoop(processLoop, clock), runner, router, membership::inTouchForMs, config, accounts);
+    worker =
+        new Worker(
+            context,
+            new LastingLoop(processLoop, clock),
+            runner,
+            router,
+            membership::inTouchForMs,
+            config,
+            accounts);
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);

@@ -1,7 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.worker.Orphans;
-import dev.allot.env.Loop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Pause;
@@ -10,6 +8,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
+import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -26,6 +25,7 @@ import dev.allot.replication.host.NoReplicas;
 import dev.allot.replication.host.ReplicaManager;
 import dev.allot.view.Member;
 import dev.allot.view.View;
+import dev.allot.worker.Orphans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -60,7 +60,12 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   /** It stays true, or a later failure would take every peer out of a load balancer. */
   private boolean couldSpareAVoter;
 
-  Incarnation(PeerConfig config, Environment world, Orphans orphans, Consumer<Member> onView, Runnable onEnd) {
+  Incarnation(
+      PeerConfig config,
+      Environment world,
+      Orphans orphans,
+      Consumer<Member> onView,
+      Runnable onEnd) {
     this.onView = onView;
     this.config = config;
     this.onEnd = onEnd;
@@ -138,7 +143,9 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   @Override
   public void viewChanged(View view) {
     if (duties == null) {
-      duties = new Duties(context, clock, runner, membership, view, config, replies, stamps, processLoop);
+      duties =
+          new Duties(
+              context, clock, runner, membership, view, config, replies, stamps, processLoop);
       duties.worker.inherit(orphans);
     }
     wasAdmitted = true;

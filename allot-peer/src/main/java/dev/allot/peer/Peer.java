@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.worker.Orphans;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
@@ -10,6 +9,7 @@ import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.view.Amendment;
 import dev.allot.view.View;
+import dev.allot.worker.Orphans;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ public final class Peer implements Network.Listener {
   public Peer(PeerConfig config, Environment world) {
     this.config = config;
     this.world = world;
-    orphans = new Orphans(world.loop());
+    orphans = new Orphans(world.loop(), world.runner());
     api = new PeerApi(() -> present);
     plannedStop =
         new StopReconciler(

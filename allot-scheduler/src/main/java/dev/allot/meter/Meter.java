@@ -203,8 +203,8 @@ public final class Meter {
   }
 
   /**
-   * Counts slots that wait to be adopted as active, or with a negative number no longer. The
-   * lane's decider then leaves them room under its limits.
+   * Counts slots that wait to be adopted as active, or with a negative number no longer. The lane's
+   * decider then leaves them room under its limits.
    */
   public void expect(Shape shape, int slots) {
     activeByShape.setCount(shape, activeByShape.count(shape) + slots);

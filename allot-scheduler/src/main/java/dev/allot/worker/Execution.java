@@ -56,7 +56,7 @@ final class Execution implements Tenant {
   private final Shape shape;
   private final boolean slowableShape;
   private final long limitMb;
-  
+
   private BiConsumer<Execution, Outcome> onEnd;
   private Standing standing;
   private long allowanceMs;
@@ -68,6 +68,7 @@ final class Execution implements Tenant {
   private boolean inTheWay;
   private long orphanedAtMs = -1;
   private @Nullable TaskRun run;
+  private @Nullable Lease lease;
 
   private OwnerMessage.@Nullable Progress told;
   private long toldAtMs;
@@ -287,7 +288,8 @@ final class Execution implements Tenant {
     return orphanedAtMs >= 0;
   }
 
-  void adopt(long escrowMs) {
+  void adopt(long escrowMs, Lease heirs) {
+    lease = heirs;
     orphanedAtMs = -1;
     allowanceMs = escrowMs;
     mayHaveMissedNews = true;
@@ -301,14 +303,15 @@ final class Execution implements Tenant {
     return TaskRun.launchOf(shard, assignment, devices, limitMb, context.sealer());
   }
 
-  void start(Map<String, List<String>> devices, Runner.@Nullable Prepared prepared, Lease lease) {
+  void start(Map<String, List<String>> devices, Runner.@Nullable Prepared prepared, Lease first) {
+    lease = first;
     run =
         new TaskRun(
             context,
             runner,
             assignment,
             launch(devices),
-            lease::endsAtMicros,
+            () -> requireNonNull(lease).endsAtMicros(),
             outcome -> onEnd.accept(this, outcome));
     run.start(prepared, ceilingMb, speed, lender);
   }

@@ -1,6 +1,7 @@
 package dev.allot.worker;
 
 import dev.allot.env.Loop;
+import dev.allot.env.Runner;
 import dev.allot.task.Outcome;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,14 +16,17 @@ import java.util.function.Consumer;
  */
 public final class Orphans {
   private final Loop loop;
+  private final Runner runner;
   private final Map<Execution, Loop.Timer> runs = new LinkedHashMap<>();
   private final List<Ended> ended = new ArrayList<>();
+  private boolean vouching;
 
   private record Ended(int shard, Outcome outcome) {}
 
   /** The loop must outlive incarnations. */
-  public Orphans(Loop loop) {
+  public Orphans(Loop loop, Runner runner) {
     this.loop = loop;
+    this.runner = runner;
   }
 
   /** Kills it if no worker comes in this time, as no shard waits for longer. */
@@ -30,17 +34,34 @@ public final class Orphans {
     run.orphan();
     run.reportTo(this::ended);
     runs.put(run, loop.afterMs(patienceMs, () -> kill(run)));
+    if (!vouching) {
+      vouch();
+    }
   }
 
+  /**
+   * Where it has no freezer, the runner kills all commands unless it hears that they stand still.
+   */
+  private void vouch() {
+    vouching = !runs.isEmpty();
+    if (vouching) {
+      runner.renewLease(0);
+      loop.afterMs(Worker.REVIEW_MS, this::vouch);
+    }
+  }
+
+  /** One that was cut short for a stop is of no use. */
   void keep(int shard, Outcome outcome) {
-    ended.add(new Ended(shard, outcome));
+    if (outcome.cause() != Outcome.Cause.PEER_STOPPED) {
+      ended.add(new Ended(shard, outcome));
+    }
   }
 
   private void ended(Execution run, Outcome outcome) {
     Loop.Timer deadline = runs.remove(run);
     if (deadline != null) {
       deadline.cancel();
-      keep(run.shard, outcome);
+      keep(run.shard, run.run().withLongOutput(outcome));
     }
   }
 

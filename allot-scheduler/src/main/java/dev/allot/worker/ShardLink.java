@@ -1,6 +1,5 @@
 package dev.allot.worker;
 
-import java.util.LinkedHashSet;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
@@ -8,6 +7,7 @@ import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -128,7 +128,9 @@ final class ShardLink {
       if (run != null) {
         wanted.add(new OwnerMessage.Orphan(run.assignment.task(), claim, run.usedMs(), false));
       } else if (held != null) {
-        wanted.add(new OwnerMessage.Orphan(held.outcome().task(), claim, held.outcome().meteredMs(), true));
+        wanted.add(
+            new OwnerMessage.Orphan(
+                held.outcome().task(), claim, held.outcome().meteredMs(), true));
       }
     }
     return wanted.isEmpty() ? null : new OwnerMessage.Adopt(shard, wanted);

@@ -1,6 +1,5 @@
 package dev.allot.worker;
 
-import dev.allot.view.View;
 import dev.allot.env.Loop;
 import dev.allot.routing.Router;
 import dev.allot.task.Obstacle;
@@ -9,6 +8,7 @@ import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.ShardTable;
+import dev.allot.view.View;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -123,7 +123,6 @@ final class ShardLinks {
       }
       for (Outcome outcome : link.unrecordedOutcomes()) {
         if (outcome.startedAtMs() > 0
-            && outcome.cause() != Outcome.Cause.PEER_STOPPED
             && loop.wallMs() - outcome.startedAtMs() >= OwnerMessage.Orphan.LEAST_RUN_MS) {
           orphans.keep(link.shard, outcome);
         }

@@ -1,7 +1,7 @@
 package dev.allot.worker;
 
-import dev.allot.env.Loop;
 import dev.allot.env.Context;
+import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -127,7 +127,7 @@ public final class Worker {
       context.trace().observe(context.self(), new Adopted(link.shard, answer.claim()));
     }
     if (execution != null && answer.granted()) {
-      execution.adopt(answer.allowanceMs());
+      execution.adopt(answer.allowanceMs(), lease);
       pauseOrResume(List.of(execution));
     } else if (execution != null) {
       stop(execution, Outcome.Cause.PEER_STOPPED, "", 0);
@@ -383,7 +383,13 @@ public final class Worker {
 
   private boolean mustWait(Execution execution) {
     boolean spent = execution.pausable() && !execution.ending() && !execution.funded();
-    return frozen || execution.orphaned() || spent || execution.atCeilingForMs() >= 0 || execution.run().awaitsFileStore();
+    // A peer that wakes from a pause may read a grant that has since been given up.
+    boolean barred = execution.orphaned() || (execution.paused() && !lease.holds());
+    return frozen
+        || barred
+        || spent
+        || execution.atCeilingForMs() >= 0
+        || execution.run().awaitsFileStore();
   }
 
   private void take(ShardLink link, Assignment assignment) {

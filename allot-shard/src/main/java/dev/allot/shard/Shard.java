@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.shard.claim.Adoptions;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -15,6 +14,7 @@ import dev.allot.routing.Router;
 import dev.allot.shard.audit.AuditRows;
 import dev.allot.shard.backup.ShardLoader;
 import dev.allot.shard.backup.ShardSnapshots;
+import dev.allot.shard.claim.Adoptions;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Claims;
 import dev.allot.shard.claim.WorkerOrders;

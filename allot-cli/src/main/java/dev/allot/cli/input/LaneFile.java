@@ -136,7 +136,7 @@ public final class LaneFile {
         yaml.scalar(fields, path, "suspend", "true or false", LaneFile::truth),
         yaml.scalar(fields, path, "preemptible", "true or false", LaneFile::truth),
         yaml.scalar(fields, path, "file_quota", "a size", text -> text),
-yaml.scalar(fields, path, "lost_after", "a time", text -> text));
+        yaml.scalar(fields, path, "lost_after", "a time", text -> text));
   }
 
   private static double number(String text) {

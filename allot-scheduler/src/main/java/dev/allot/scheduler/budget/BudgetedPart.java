@@ -305,7 +305,11 @@ public final class BudgetedPart {
             .repay(pool.due(lane) * (double) (nowMs - tickedAtMs), pool.wastedMs(lane));
     tickedAtMs = nowMs;
     calls.tick(nowMs);
-    boolean active = meter.claimedSlots() > 0 || !meter.activeSlots().isEmpty() || backlog.waitingTasks() > 0 || !pending.isEmpty();
+    boolean active =
+        meter.claimedSlots() > 0
+            || !meter.activeSlots().isEmpty()
+            || backlog.waitingTasks() > 0
+            || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
     if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
       return false;

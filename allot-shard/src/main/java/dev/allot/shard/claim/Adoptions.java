@@ -1,7 +1,5 @@
 package dev.allot.shard.claim;
 
-import dev.allot.shard.queue.LanePart;
-import dev.allot.ledger.Currency;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -9,9 +7,11 @@ import dev.allot.api.Times;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
+import dev.allot.ledger.Currency;
 import dev.allot.ledger.Purse;
 import dev.allot.routing.Router;
 import dev.allot.shard.model.Claim;
+import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ShardBatch;
@@ -29,9 +29,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parks the long runs of a worker that is removed, and grants them to its heir: the next incarnation
- * on its disk. The shard's log orders an adoption against a timeout and a cancel, so clocks decide
- * only how long a task waits.
+ * Parks the long runs of a worker that is removed, and grants them to its heir: the next
+ * incarnation on its disk. The shard's log orders an adoption against a timeout and a cancel, so
+ * clocks decide only how long a task waits.
  */
 public final class Adoptions {
   private static final long ASK_HEIRS_EVERY_MS = 1_000;
@@ -84,7 +84,8 @@ public final class Adoptions {
       return false;
     }
     TaskQueue queue = state.queueOf(claim.task());
-    long usedMs = Math.clamp(queue.lanePart.meter().presumedMs(claim.number()), 0, claim.allowanceMs());
+    long usedMs =
+        Math.clamp(queue.lanePart.meter().presumedMs(claim.number()), 0, claim.allowanceMs());
     // What it has used goes on to the root, or its lane would have that as lag to spend again.
     Purse purse = queue.lanePart.purse();
     var _ = purse.settle(claim.allowanceMs(), 0);
@@ -146,7 +147,10 @@ public final class Adoptions {
       if (patienceMs(claim) == 0 || (successor == null && leftMs(claim) <= 0)) {
         lose.accept(claim);
       } else if (successor != null && ask && !pleas.containsKey(task)) {
-        outbox.to(successor.id()).checks().add(new WorkerMessage.Check(task, claim.number(), false));
+        outbox
+            .to(successor.id())
+            .checks()
+            .add(new WorkerMessage.Check(task, claim.number(), false));
       }
     }
   }
@@ -157,7 +161,8 @@ public final class Adoptions {
 
   /** A date that jumps back must not make it wait for ever. */
   private long leftMs(Claim parked) {
-    return patienceMs(parked) - Math.abs(loop.wallMs() - requireNonNull(parked.absence()).sinceMs());
+    return patienceMs(parked)
+        - Math.abs(loop.wallMs() - requireNonNull(parked.absence()).sinceMs());
   }
 
   /** The member that has its worker's disk, or an empty folder in place of that. */
@@ -188,7 +193,8 @@ public final class Adoptions {
     } else if (claim.state() == Claim.State.PARKED) {
       TaskQueue queue = state.queueOf(claim.task());
       Plea plea =
-          new Plea(heir.id(), orphan, queue.key().lane(), queue.lanePart.shapeOf(queue), claim.slots());
+          new Plea(
+              heir.id(), orphan, queue.key().lane(), queue.lanePart.shapeOf(queue), claim.slots());
       count(plea, 1);
       count(pleas.put(claim.task(), plea), -1);
     } else if (heir.id().equals(claim.worker())) {
@@ -214,7 +220,8 @@ public final class Adoptions {
       return;
     }
     for (Plea plea : List.copyOf(pleas.values())) {
-      if (affordable(plea) && (plea.orphan().ended() || (jobHasRoom(plea) && hasPermits.test(plea)))) {
+      if (affordable(plea)
+          && (plea.orphan().ended() || (jobHasRoom(plea) && hasPermits.test(plea)))) {
         adopt(plea);
       }
     }

@@ -1,6 +1,5 @@
 package dev.allot.shard.claim;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -36,6 +35,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -246,7 +246,8 @@ public final class Claims {
   public boolean fence(View view) {
     List<Claim> orphans =
         state.claims.values().stream()
-            .filter(claim -> claim.holdsSlots() && view.member(requireNonNull(claim.worker())) == null)
+            .filter(
+                claim -> claim.holdsSlots() && view.member(requireNonNull(claim.worker())) == null)
             .toList();
     orphans.forEach(this::reclaim);
     state.cache.batch.whenThereIsRoom(
@@ -301,7 +302,10 @@ public final class Claims {
         new Deferred(step, claim.number()),
         () -> {
           Claim now = state.claims.get(claim.task());
-          if (now != null && now.number() == claim.number() && Objects.equals(now.worker(), claim.worker()) && now.holdsSlots() == claim.holdsSlots()) {
+          if (now != null
+              && now.number() == claim.number()
+              && Objects.equals(now.worker(), claim.worker())
+              && now.holdsSlots() == claim.holdsSlots()) {
             work.accept(now);
           }
         });
@@ -309,9 +313,7 @@ public final class Claims {
 
   /** After a takeover, nothing is known of which assignments arrived. */
   public void checkAll() {
-    state.claims.values().stream()
-        .filter(Claim::holdsSlots)
-        .forEach(this::check);
+    state.claims.values().stream().filter(Claim::holdsSlots).forEach(this::check);
     state.claims.values().forEach(this::pauseIfSuspect);
   }
 
@@ -381,7 +383,9 @@ public final class Claims {
   /** A successor gives back a claim that it does not know, but an earlier one may have run it. */
   private boolean disowns(PeerId worker, Claim claim, Outcome outcome) {
     return outcome.kind() == Outcome.Kind.GIVEN_BACK
-        && (claim.state() == Claim.State.PARKED ? adoptions.succeeds(worker, claim) : claim.wasAdopted() && holds(worker, claim));
+        && (claim.state() == Claim.State.PARKED
+            ? adoptions.succeeds(worker, claim)
+            : claim.wasAdopted() && holds(worker, claim));
   }
 
   private void record(PeerId worker, Claim claim, Outcome outcome) {

@@ -1,14 +1,14 @@
 package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.view.Member;
-import dev.allot.env.NodeId;
-import dev.allot.api.Since;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Attempt;
+import dev.allot.api.Since;
+import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.task.TaskRef;
+import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *    ^------------adopted by that worker's successor------'
  * </pre>
  *
- * <p>Its {@link #state} is stored as {@code worker}, {@code stopAsked}, {@code stopping} and {@code absence}.
+ * <p>Its {@link #state} is stored as {@code worker}, {@code stopAsked}, {@code stopping} and {@code
+ * absence}.
  *
  * @param number names this grant; only an outcome that bears it counts
  * @param worker null while the task waits; while it is parked, the one that was removed
@@ -62,8 +63,8 @@ public record Claim(
     boolean stopAsked,
     long cpuMs,
     int evictions,
-@Since(7) @Nullable Custody custody,
-@Since(7) @Nullable Absence absence) {
+    @Since(7) @Nullable Custody custody,
+    @Since(7) @Nullable Absence absence) {
   private static final int MAX_ENDS_KEPT = 10;
 
   /**
@@ -129,7 +130,8 @@ public record Claim(
   }
 
   public static Claim first(TaskRef task) {
-    return new Claim(task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0, 0, null, null);
+    return new Claim(
+        task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0, 0, null, null);
   }
 
   public Claim granted(
@@ -152,11 +154,19 @@ public record Claim(
         ends,
         false,
         cpuMs,
-        evictions,null,null);
+        evictions,
+        null,
+        null);
   }
 
   public Claim inCustodyOf(Member member, long era) {
-    return with(worker, attempts, allowanceMs, slots, new Custody(member.disk(), member.node(), era, false), null);
+    return with(
+        worker,
+        attempts,
+        allowanceMs,
+        slots,
+        new Custody(member.disk(), member.node(), era, false),
+        null);
   }
 
   public Claim parked(Absence since) {
@@ -207,7 +217,9 @@ public record Claim(
         ends,
         false,
         cpuMs,
-        evictions + 1,null,null);
+        evictions + 1,
+        null,
+        null);
   }
 
   public Claim peerFault() {
@@ -222,7 +234,13 @@ public record Claim(
     return with(worker, attempts, allowance, width, custody, absence);
   }
 
-  private Claim with(@Nullable PeerId holder, List<PeerId> peers, long allowance, int width, @Nullable Custody kept, @Nullable Absence away) {
+  private Claim with(
+      @Nullable PeerId holder,
+      List<PeerId> peers,
+      long allowance,
+      int width,
+      @Nullable Custody kept,
+      @Nullable Absence away) {
     return new Claim(
         task,
         number,
@@ -239,7 +257,9 @@ public record Claim(
         ends,
         stopAsked,
         cpuMs,
-        evictions,kept,away);
+        evictions,
+        kept,
+        away);
   }
 
   public Claim askedToStop() {
@@ -267,7 +287,9 @@ public record Claim(
         ends,
         true,
         cpuMs,
-        evictions,custody,absence);
+        evictions,
+        custody,
+        absence);
   }
 
   /** {@code end} is null if the attempt never started. */
@@ -294,12 +316,14 @@ public record Claim(
         kept,
         false,
         cpuMs,
-        evictions,null,null);
+        evictions,
+        null,
+        null);
   }
 
   private Claim waiting(List<PeerId> made, int failed, int faults, long charged, long cpu) {
     return new Claim(
         task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false, cpu,
-        evictions,null,null);
+        evictions, null, null);
   }
 }

@@ -42,7 +42,7 @@ public final class JobLimit {
     this.mayStay = mayStay;
   }
 
-  int spare() {
+  public int spare() {
     return Math.max(0, permits - inUse);
   }
 
@@ -92,7 +92,9 @@ public final class JobLimit {
   }
 
   private int wanted() {
-    long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum() + queues.stream().mapToLong(queue -> queue.adopting).sum();
+    long ready =
+        queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum()
+            + queues.stream().mapToLong(queue -> queue.adopting).sum();
     return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
   }
 

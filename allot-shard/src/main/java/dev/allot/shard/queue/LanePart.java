@@ -104,7 +104,11 @@ public final class LanePart {
   /** Keeps the meter in step with a change of a claim. */
   public void follow(@Nullable Claim before, @Nullable Claim after, Shape shape, Loop loop) {
     owedMs += (after == null ? 0 : after.owedMs()) - (before == null ? 0 : before.owedMs());
-    boolean same = before != null && after != null && before.number() == after.number() && before.holdsSlots() == after.holdsSlots();
+    boolean same =
+        before != null
+            && after != null
+            && before.number() == after.number()
+            && before.holdsSlots() == after.holdsSlots();
     if (before != null && before.holdsSlots() && !same) {
       meter.close(before.number());
     }
@@ -115,7 +119,13 @@ public final class LanePart {
       meter.toppedUp(after.number(), after.allowanceMs());
     } else {
       meter.open(
-          new Run(after.task(), after.number(), requireNonNull(after.worker()), after.slots(), shape, loop.nowMs()),
+          new Run(
+              after.task(),
+              after.number(),
+              requireNonNull(after.worker()),
+              after.slots(),
+              shape,
+              loop.nowMs()),
           after.allowanceMs(),
           loop.wallMs() - after.grantedAtMs());
     }

@@ -1,8 +1,8 @@
 package dev.allot.shard.result;
 
-import dev.allot.api.Explanation;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Explanation;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Result;
 import dev.allot.api.Task;

@@ -1,6 +1,5 @@
 package dev.allot.shard.state;
 
-import dev.allot.task.OwnerMessage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -23,6 +22,7 @@ import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
@@ -67,7 +67,9 @@ public final class ShardState {
   public final Map<QueueKey, TaskQueue> queuesByKey = new HashMap<>();
   public final Map<TaskRef, Claim> claims = new LinkedHashMap<>();
 
-  /** The tasks whose claims are parked, which has nothing to do with the {@link Parking} of queues. */
+  /**
+   * The tasks whose claims are parked, which has nothing to do with the {@link Parking} of queues.
+   */
   public final Set<TaskRef> parkedClaims = new LinkedHashSet<>();
 
   /** The lanes that start nothing, as the shard may have forgotten holds of their jobs. */
@@ -250,7 +252,9 @@ public final class ShardState {
   /** How long a claim that has run for this time may stay parked; 0 if not at all. */
   public long patienceMs(Claim claim, long ranMs) {
     Claim.Custody custody = claim.custody();
-    if (custody == null || hasGoneBackAfter(custody.era()) || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
+    if (custody == null
+        || hasGoneBackAfter(custody.era())
+        || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
       return 0;
     }
     return Math.min(ranMs, lanes.lostAfterMsOf(queueOf(claim.task()).key().lane()));
@@ -306,11 +310,14 @@ public final class ShardState {
 
   /** The task must be with a worker, or parked. */
   public double speed(TaskRef task) {
-    return parkedClaims.contains(task) ? 0 : queueOf(task).lanePart.meter().speed(requireNonNull(claims.get(task)).number());
+    return parkedClaims.contains(task)
+        ? 0
+        : queueOf(task).lanePart.meter().speed(requireNonNull(claims.get(task)).number());
   }
 
   public boolean suspended(TaskRef task) {
-    return parkedClaims.contains(task) || queueOf(task).lanePart.meter().suspended(requireNonNull(claims.get(task)).number());
+    return parkedClaims.contains(task)
+        || queueOf(task).lanePart.meter().suspended(requireNonNull(claims.get(task)).number());
   }
 
   public TaskQueue addQueue(QueueRow row) {

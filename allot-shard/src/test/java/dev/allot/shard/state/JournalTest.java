@@ -80,7 +80,9 @@ class JournalTest {
       TaskRef task = new TaskRef(0, index);
       state.setClaim(
           task,
-          new Claim(task, 0, null, List.of(), 10, 0, 0, 0, 0, false, 0, null, ends, false, 0, 0, null, null));
+          new Claim(
+              task, 0, null, List.of(), 10, 0, 0, 0, 0, false, 0, null, ends, false, 0, 0, null,
+              null));
     }
   }
 

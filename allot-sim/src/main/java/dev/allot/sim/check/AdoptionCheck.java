@@ -50,7 +50,8 @@ public final class AdoptionCheck implements Observer {
       if (absence != null) {
         RECOVERY.require(absence.ranMs() >= MINUTE_MS, "a brief run is waited for: %s", claim);
       } else if (claim.wasAdopted()) {
-        committed.putIfAbsent(new Grant(shard, claim.number(), requireNonNull(claim.worker())), claim);
+        committed.putIfAbsent(
+            new Grant(shard, claim.number(), requireNonNull(claim.worker())), claim);
       }
     }
   }

@@ -1,9 +1,9 @@
 package dev.allot.sim.check;
 
 import static dev.allot.sim.check.Promise.CONSERVATION;
-import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.ONE_RESULT;
 import static dev.allot.sim.check.Promise.PLACEMENT;
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.SUSPENSION;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -200,9 +200,11 @@ public final class RunCheck implements Observer {
     TaskStory.Run run = requireNonNull(started.get(new Attempt(taskId, attempt)));
     boolean ended = run.endMicros >= 0;
     RECOVERY.require(ended || run.suspended(), "%s ran on under no incarnation", run.story);
-    double ranMicros = run.progress.ranMicrosAt(ended ? run.endMicros : pool.world().nowMicros());
+    // A command's lease may have stopped it unseen, and a charge is checked with its result.
+    boolean metered = !ended && run.story.request().sleepMs() != null;
     CONSERVATION.require(
-        allowanceMs * 1000 >= ranMicros * run.slots,
+        !metered
+            || allowanceMs * 1000 >= run.progress.ranMicrosAt(pool.world().nowMicros()) * run.slots,
         "an escrow of %d does not cover %s",
         allowanceMs,
         run.story);

@@ -1,8 +1,8 @@
 package dev.allot.sim.check;
 
-import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.DURABILITY;
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -197,7 +197,11 @@ final class ShardModel {
       escrowMs += each.getKey().kind() == Account.Kind.ESCROW ? each.getValue() : 0;
     }
     CONSERVATION.require(
-        escrowMs == allowedMs, "shard %d has %d in escrow for claims of %d", shard, escrowMs, allowedMs);
+        escrowMs == allowedMs,
+        "shard %d has %d in escrow for claims of %d",
+        shard,
+        escrowMs,
+        allowedMs);
     long rootMs = balances.getOrDefault(Account.root(shard), 0L);
     CONSERVATION.require(rootMs >= owedMs, "shard %d owes %d, and has %d", shard, owedMs, rootMs);
   }

@@ -40,7 +40,15 @@ final class LongRuns {
   private final List<TaskStory> stories = new ArrayList<>();
   private final List<TaskStory> survivors = new ArrayList<>();
 
-  LongRuns(SimulatedPool pool, Scenario scenario, TaskCheck tasks, RunCheck runs, JobCheck jobs, Teams teams, Dice dice, Consumer<String> log) {
+  LongRuns(
+      SimulatedPool pool,
+      Scenario scenario,
+      TaskCheck tasks,
+      RunCheck runs,
+      JobCheck jobs,
+      Teams teams,
+      Dice dice,
+      Consumer<String> log) {
     this.pool = pool;
     world = pool.world();
     this.scenario = scenario;

@@ -1,7 +1,5 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.task.OwnerMessage;
-import dev.allot.sim.check.AdoptionCheck;
 import static dev.allot.sim.check.Promise.PROGRESS;
 
 import dev.allot.api.ApiError;
@@ -10,6 +8,7 @@ import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Release;
 import dev.allot.peer.Wire;
+import dev.allot.sim.check.AdoptionCheck;
 import dev.allot.sim.check.AuditCheck;
 import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
@@ -25,6 +24,7 @@ import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.task.OwnerMessage;
 import dev.allot.testkit.World;
 import dev.allot.view.View;
 import java.util.List;

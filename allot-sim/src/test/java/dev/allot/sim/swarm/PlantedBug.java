@@ -32,7 +32,7 @@ enum PlantedBug {
   MISSTATE_AN_OLD_ROW("shard/result/Results", "task.row(),", "null,", Promise.DURABILITY),
   RECLAIM_FROM_A_SUSPECT(
       "shard/claim/Claims",
-      "view.member(claim.worker()) == null",
+      "view.member(requireNonNull(claim.worker())) == null",
       "(view.member(claim.worker()) == null || view.member(claim.worker()).state() == dev.allot.view.Member.State.SUSPECT)",
       Promise.ONE_RESULT),
   START_AFTER_A_REFOUND(
@@ -41,6 +41,44 @@ enum PlantedBug {
       "false;",
       Promise.PAUSE),
   NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
+  PARK_NOTHING(
+      "shard/claim/Claims", "if (adoptions.park(claim)) {", "if (false) {", Promise.PROGRESS),
+  PARK_A_BRIEF_RUN(
+      "shard/state/ShardState",
+      "ranMs < OwnerMessage.Orphan.LEAST_RUN_MS",
+      "ranMs < 1000",
+      Promise.RECOVERY),
+  KEEP_A_PARKED_CLAIMS_ESCROW(
+      "shard/claim/Adoptions", "purse.settle(claim.allowanceMs(), 0);", "0;", Promise.CONSERVATION),
+  TAKE_A_PARKED_CLAIM_FOR_UNSTARTED(
+      "shard/model/Claim",
+      "allowanceMs > 0 || absence != null",
+      "allowanceMs > 0",
+      Promise.ONE_RESULT),
+  NEVER_ASK_A_SUCCESSOR("shard/claim/Adoptions", "&& ask &&", "&& false &&", Promise.PROGRESS),
+  THAW_BEFORE_THE_ADOPTION(
+      "worker/Worker",
+      "boolean barred = execution.orphaned() ||",
+      "boolean barred =",
+      Promise.RECOVERY),
+  REPORT_BEFORE_THE_ADOPTION(
+      "worker/ShardLink", "orphans.add(outcome.claim());", "", Promise.PROGRESS),
+  ADOPT_BEFORE_THE_COMMIT(
+      "shard/claim/Adoptions",
+      "batch.afterCommit(() -> router.send(heir, answer));",
+      "batch.use(); router.send(heir, answer);",
+      Promise.CONSERVATION),
+  ADOPT_WITHOUT_THE_PAST_USE(
+      "shard/claim/Adoptions",
+      "return orphan.usedMs() + slots",
+      "return slots",
+      Promise.CONSERVATION),
+  ADOPT_BEYOND_A_CAP("shard/claim/Adoptions", "hasPermits.test(plea)", "true", Promise.PLACEMENT),
+  ADOPT_BEYOND_A_JOBS_LIMIT(
+      "shard/claim/Adoptions",
+      "queue.limit == null || queue.limit.spare() > 0",
+      "true",
+      Promise.JOB_LIMIT),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
@@ -203,6 +241,17 @@ enum PlantedBug {
           RepairEnding.TWO_REFOUNDS.drawnBy(seed);
       case TAKE_A_REJOIN_FOR_A_RESTART, ASK_AGAIN_FOR_A_CANCELLED_STOP ->
           RepairEnding.STOP_BEHIND_A_SPLIT.drawnBy(seed);
+      case PARK_NOTHING,
+          KEEP_A_PARKED_CLAIMS_ESCROW,
+          TAKE_A_PARKED_CLAIM_FOR_UNSTARTED,
+          NEVER_ASK_A_SUCCESSOR,
+          THAW_BEFORE_THE_ADOPTION,
+          REPORT_BEFORE_THE_ADOPTION,
+          ADOPT_BEFORE_THE_COMMIT,
+          ADOPT_WITHOUT_THE_PAST_USE,
+          ADOPT_BEYOND_A_CAP,
+          ADOPT_BEYOND_A_JOBS_LIMIT ->
+          LongRuns.drawnBy(seed);
       default -> true;
     };
   }
