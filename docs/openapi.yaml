@@ -1495,7 +1495,7 @@ components:
           description: The last 10 attempts that ended and gave no result, oldest first.
         stdout_file: {type: string, description: "The file on the peer that takes its standard output, if it named one, with its `cwd` before a relative name."}
         stderr_file: {type: string, description: As `stdout_file`.}
-        cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: Why it waits. Given only in a listing.}
+        cause: {$ref: "#/components/schemas/Explanation/properties/cause", description: "Why it waits, given only in a listing. A running task has suspended while it waits for its removed peer."}
         position: {type: integer, description: "Its place in its job, if its request gave one."}
         job_id: {type: integer, description: The id of its job.}
         tags: {type: object, additionalProperties: {type: string}, description: Those of its request.}
@@ -1636,6 +1636,7 @@ components:
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
         preemptible: {type: boolean, description: "If true, its tasks may be evicted while it borrows. Lanes under it inherit this, unless they have their own."}
         file_quota: {type: string, description: "The most that it keeps in the file store, such as 2T. Each lane under it inherits this. By default 100G."}
+        lost_after: {type: string, description: "The longest that a task waits for its silent peer, such as 90s, or 0. Each lane under it inherits this. By default 5m."}
         suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or suspended for another task. They may still borrow. A peer that loses contact still suspends them."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}

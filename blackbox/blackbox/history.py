@@ -270,6 +270,18 @@ class History:
         )
         return all(abs(error_s) <= LOG_SKEW_S * spells + ROUNDING_S for error_s in errors_s)
 
+    @cached_property
+    def _starters(self) -> dict[tuple[str, int], str]:
+        return {(start.id, start.attempt): start.peer for start in self._logged_starts}
+
+    def adopted_from(self, task: Json) -> Loss | None:
+        """The removal of the incarnation that began its recorded run, if a later one ended it."""
+        result = task["result"]
+        starter = self._starters.get((task["id"], result["attempt"]), result["peer"])
+        if starter == result["peer"]:
+            return None
+        return next((loss for loss in self.removals if loss.incarnation == starter), None)
+
     def stretches(self, task: Json) -> list[Stretch]:
         """The speeds of its recorded run. Empty if a kill took them from the log."""
         known = self.log_agrees(task)

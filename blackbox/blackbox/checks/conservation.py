@@ -137,5 +137,17 @@ def running_is_paid_for(history: History) -> Iterator[str]:
         for task in history.runs:
             started, ended = span(task)
             during = started + 0.002 < call.sent and call.answered < ended - 0.002
-            if during and task["result"]["peer"] not in paid:
+            if during and not _is_paid_or_parked(history, task, paid, call):
                 yield f"{history.cite(call)} has no deposit at the peer that ran {task}"
+
+
+def _is_paid_or_parked(history: History, task: Json, paid: set[str], call: Call) -> bool:
+    """An adopted run has no allowance from its first peer's removal until it is thawed."""
+    if task["result"]["peer"] in paid:
+        return True
+    removal = history.adopted_from(task)
+    if removal is None:
+        return False
+    thaws = [pause.until or math.inf for pause in history.pauses if pause.id == task["id"]]
+    parked = removal.at - POLLING_LAG_S < call.answered and call.sent < max(thaws, default=0)
+    return parked or removal.incarnation in paid

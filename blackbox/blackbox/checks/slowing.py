@@ -24,8 +24,9 @@ NEWS_S = 1.0
 def speeds_are_reported(history: History) -> Iterator[str]:
     """A result has the speeds that its peer logged, unless a kill may have cut the log short."""
     for task in history.runs if history.common_clock else []:
-        # A stopped peer cannot log that its tasks are held at their memory ceilings.
-        unlogged = history.marks("memory") and history.peer_stopped_s(task)
+        # A stopped peer cannot log that its tasks are held at their memory ceilings, or its lease.
+        held = history.marks("memory") or history.adopted_from(task)
+        unlogged = held and history.peer_stopped_s(task)
         alive = task["result"]["peer"] in history.last_members
         if alive and not unlogged and not history.log_agrees(task):
             logged = history.logged(task["id"], task["result"]["attempt"], *span(task))

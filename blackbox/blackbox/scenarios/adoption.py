@@ -38,17 +38,17 @@ def long_tasks_outlast_silence(stage: Stage) -> None:
     stage.pool.split(cut)
     stopped.pause()
 
-    def causes() -> set[str]:
+    def causes() -> set[str | None]:
         client, url = stage.pool.client, stable[0].url
-        return {client.get(url, f"/v1/tasks/{id}/why").reply.get("cause") for id in ids}
+        return {client.get(url, f"/v1/tasks/{id}").reply.get("cause") for id in ids}
 
-    parked = wait_until(lambda: causes() == {"peer_silent"}, SILENCE_S)
+    parked = wait_until(lambda: causes() == {"suspended"}, SILENCE_S)
     stage.require("why", parked, f"every task waits for its peer: {causes()}")
     stage.require("recovery", len(stage.pool.members(stable[0])) == STABLE, "both are removed")
     time.sleep(max(0, since + SILENCE_S - now()))
     healed = now()
     stage.pool.heal()
-    wait_until(lambda: "peer_silent" not in causes(), SILENCE_S)
+    wait_until(lambda: causes() == {None}, SILENCE_S)
     stage.limit("recovery", "all were adopted after", now() - healed, 15)
 
     stage.finish(ids)

@@ -22,9 +22,6 @@ public record Explanation(Cause cause, String message) {
     NO_ROOM,
     OVER_SHARE,
     BEHIND_OTHERS,
-    NEXT_IN_LINE,
-    /** In place of {@link #SUSPENDED}: its peer was removed, and may yet come back for it. */
-    @Since(7)
-    PEER_SILENT
+    NEXT_IN_LINE
   }
 }

@@ -135,10 +135,10 @@ public final class TaskText {
           ? result.reason()
           : ending(state, result.exitCode(), result.reason());
     }
-    if (Boolean.TRUE.equals(task.suspended()) && task.cause() == null) {
+    if (Boolean.TRUE.equals(task.suspended())) {
       return state + ", suspended";
     }
-    if (task.speed() != null && task.speed() < 1 && task.cause() == null) {
+    if (task.speed() != null && task.speed() < 1) {
       return state + ", slowed to " + (int) (100 * task.speed()) + "%";
     }
     return task.cause() == null ? state : state + ": " + Text.word(task.cause()).replace('_', ' ');

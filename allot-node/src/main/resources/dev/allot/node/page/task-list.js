@@ -42,7 +42,7 @@ const CAUSES = {
   behind_others: "others of its lane come first",
   retry_pause: "pausing before a retry",
   next_in_line: "next in line",
-  peer_silent: "waits to go on, as its peer fell silent",
+  suspended: "waits to go on, as its peer fell silent",
 };
 
 /** @param {Task} task */

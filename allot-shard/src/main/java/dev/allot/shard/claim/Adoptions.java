@@ -289,7 +289,7 @@ public final class Adoptions {
     Plea plea = pleas.get(task);
     if (plea == null) {
       return new Explanation(
-          Explanation.Cause.PEER_SILENT,
+          Explanation.Cause.SUSPENDED,
           "Its peer %s fell silent, and was removed. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
               .formatted(claim.host(), Times.roughly(leftMs(claim)), claim.attempts().size()));
     }
@@ -300,7 +300,7 @@ public final class Adoptions {
                 ? "its lane's cap or sure share has room"
                 : "its job's limit has room";
     return new Explanation(
-        Explanation.Cause.PEER_SILENT,
+        Explanation.Cause.SUSPENDED,
         "Its peer %s was silent, and is back. It is suspended there, and goes on once %s."
             .formatted(claim.host(), lack));
   }

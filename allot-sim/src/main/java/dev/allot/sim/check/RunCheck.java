@@ -300,11 +300,11 @@ public final class RunCheck implements Observer {
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
     run.stopped = killed;
-    run.underTaskWait |= taskWaitIsOver(peer);
+    run.underTaskWait |= taskWaitIsOver(run.peer);
     if (killed && run.underTaskWait) {
       killedByTaskWait.add(new Attempt(taskId, attempt));
     }
-    runsCutShort += gone(peer) ? 1 : 0;
+    runsCutShort += gone(run.peer) ? 1 : 0;
     suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;
     vacate(run);
   }

@@ -308,6 +308,7 @@ public final class Trial {
       teams.setWorking(own.chance(0.5));
       weatherAStorm();
     }
+    operator.resumeIfPaused();
     longRuns.awaitResults();
     demandHealing("long runs have lost their workers");
   }

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
-import dev.allot.api.PoolApi;
+import dev.allot.gateway.PoolApi;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Release;
@@ -47,8 +47,8 @@ class AdoptionStoriesTest {
     }
     stage.world.runForMs(90_000);
 
-    assertThat(stage.why(id)).isEqualTo(Explanation.Cause.PEER_SILENT);
-    assertThat(stage.task(id).cause()).isEqualTo(Explanation.Cause.PEER_SILENT);
+    assertThat(why(id)).contains("fell silent");
+    assertThat(stage.task(id).cause()).isEqualTo(Explanation.Cause.SUSPENDED);
     LedgerReport audit = stage.call(PoolApi::ledger);
     assertThat(audit.holders()).noneMatch(holder -> holder.peer().equals(removed));
     assertThat(audit.spentMs() + audit.heldMs()).isEqualTo(audit.mintedMs());
@@ -88,7 +88,7 @@ class AdoptionStoriesTest {
     assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
 
     split.heal();
-    assertKilledUnthawed();
+    assertKilledUnthawed(id);
   }
 
   @ParameterizedTest
@@ -115,7 +115,7 @@ class AdoptionStoriesTest {
     assertThat(stage.world.nowMs() - askedAtMs).isLessThan(100);
     assertThat(cancelled.state()).isEqualTo(Task.State.CANCELLED);
     split.heal();
-    assertKilledUnthawed();
+    assertKilledUnthawed(id);
   }
 
   @ParameterizedTest
@@ -164,7 +164,7 @@ class AdoptionStoriesTest {
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
     split.heal();
-    assertKilledUnthawed();
+    assertKilledUnthawed(id);
   }
 
   @ParameterizedTest
@@ -181,7 +181,7 @@ class AdoptionStoriesTest {
     stage.world.runForMs(130_000);
 
     assertThat(stage.running()).hasSize(1).allMatch(task -> task.needs() == null);
-    assertThat(stage.why(id)).isEqualTo(Explanation.Cause.PEER_SILENT);
+    assertThat(why(id)).contains(cap ? "cap" : "limit");
     stage.world.runForMs(15_000);
     assertThat(stage.running()).hasSize(1).allMatch(task -> task.needs() != null);
     stage.world.runForMs(100_000);
@@ -213,7 +213,7 @@ class AdoptionStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(stage.running()).isEmpty();
-    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).message())
+    assertThat(why(id))
         .contains("allowance");
     assertThat(stage.call(PoolApi::ledger).holders())
         .anyMatch(holder -> holder.shard() != null && holder.heldMs() >= 100_000);
@@ -226,6 +226,10 @@ class AdoptionStoriesTest {
     String id = stage.submit(1, task).getFirst();
     stage.world.runForMs(100_000);
     return id;
+  }
+
+  private String why(String id) {
+    return stage.<Explanation>call((api, reply) -> api.why(id, reply)).message();
   }
 
   private SimulatedHost worker() {
@@ -244,10 +248,10 @@ class AdoptionStoriesTest {
     assertThat(stage.call(PoolApi::ledger).spentMs()).isEqualTo(200_000);
   }
 
-  private void assertKilledUnthawed() {
+  private void assertKilledUnthawed(String id) {
     stage.world.runForMs(20_000);
     assertThat(stage.runs(_ -> true)).singleElement().matches(run -> run.toMs() < Long.MAX_VALUE);
     assertThat(stage.slotsUsed(20_000, "a")).isZero();
-    assertThat(stage.call(PoolApi::ledger).spentMs()).isZero();
+    assertThat(resultOf(stage.task(id)).chargedMs()).isZero();
   }
 }

@@ -103,7 +103,7 @@ public record SlurmJob(
       case AFTER_JOB -> "Dependency";
       case JOB_LIMIT -> "JobArrayTaskLimit";
       case NO_ELIGIBLE_PEER -> "BadConstraints";
-      case PEER_SILENT -> "NodeDown";
+      case SUSPENDED -> "NodeDown";
       case CAPPED -> "AssocGrpCpuLimit";
       case OVER_SHARE, BEHIND_OTHERS -> "Priority";
       default -> "Resources";

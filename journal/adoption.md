@@ -1,0 +1,57 @@
+# Long tasks outlive a silent worker
+
+## The problem
+
+Fifteen seconds of silence removed a worker, and killed all that it ran. In a trial with real peers, a cut of 25 s killed 16 of 16 hour-long tasks, where Slurm kept all 16. The four that ran at most once ended as `lost`.
+
+Removing later is no answer. The fifth promise gives 60 s for holdings to return, and brief tasks and the dead machine's share would wait as long as the longest task. So removal stays at 15 s, and only the claims that are worth it outlive it.
+
+## The design
+
+The shard **parks** a claim that has run for a minute. The removed worker freezes the run and hands it to its next incarnation, the **heir**, which asks to **adopt** it. Everything is decided in the shard's log, so a clock only says how long to wait.
+
+| Rule | The hole that it closes | What catches its removal |
+| --- | --- | --- |
+| Parked is stored, and never reads as unstarted. | A claim with no allowance used to be given back, so an at-most-once task would start twice. | `TAKE_A_PARKED_CLAIM_FOR_UNSTARTED`; the model's `GIVE_BACK_PARKED` and `GIVE_BACK_ADOPTED` |
+| Parking returns the escrow. | The removed incarnation would hold allowance for five minutes. | `KEEP_A_PARKED_CLAIMS_ESCROW`; `PARK_WITH_ESCROW` |
+| The root keeps the past use. | Other lanes would spend an hour's allowance that the task has yet to be charged. | `SPEND_WHAT_IS_OWED`, and a story without a mint |
+| Adoption needs permits. | A cap or a job's limit would be exceeded. | `ADOPT_BEYOND_A_CAP`, `ADOPT_BEYOND_A_JOBS_LIMIT`; `ADOPT_WITHOUT_PERMIT` |
+| Adoption escrows the past use. | The result would be unpaid, which stops the whole shard. | `ADOPT_WITHOUT_THE_PAST_USE`, in both |
+| A run thaws only on a committed grant. | Two attempts could run at once. | `THAW_BEFORE_THE_ADOPTION`, `ADOPT_BEFORE_THE_COMMIT`; `KEEP_OLD_ALLOWANCE`, `ADOPT_AFTER_TIMEOUT`, `ADOPT_BY_THE_FENCED` |
+| The heir holds outcomes until it is answered. | The shard would acknowledge and drop them. | `REPORT_BEFORE_THE_ADOPTION` |
+| Only a run of over a minute waits. | Brief tasks would run again later than before. | `PARK_A_BRIEF_RUN`, and `PARK_NOTHING` for the opposite |
+| The shard asks a successor. | After a reboot nothing would end the wait. | `NEVER_ASK_A_SUCCESSOR` |
+
+`model/adopt.pml` holds in 6.1 million states, and each of its ten planted bugs is found.
+
+## Options
+
+These were weighed by reading. Only the choice was built.
+
+**A new claim number at adoption, or the same.** The first sketch drew a new one. But if the grant is lost and the heir is removed too, the third incarnation knows only the old number, so the shard would have to keep a chain of them. With one number, a repeated request gets the same answer, and a second removal is the first again. The price is that a number no longer names one worker, so reports and deferred work are also checked against the holder.
+
+**How a shard learns of a reboot.** A short timeout after the successor joins would delay every restart's reruns. A mark in the member's entry would change membership. Instead the shard sends the successor the `Check` that it already sends for a claim that may be lost. A peer that has the run asks to adopt it, and any other gives the claim back, which for a parked claim means lost. That costs two commits.
+
+**A timeout while the heir is back.** There is none. A run that waits behind a full cap has no silent worker, and a timeout would throw away the hours that parking had just saved. If the heir is removed in turn, the wait starts anew.
+
+**Permits while parked.** Keeping them would be simpler, as adoption could never wait. But a dead machine would then hold a lane's cap for five minutes. So they are freed, and an adoption that lacks them must not starve. Its slots count as claimed in the report to the lane's decider, which then grants nothing into them, and its shard asks for permits with the urgency of an overdrawn one. Counting it as a running claim at once would reuse more code, but deadlocks: park four tasks under a cap of four, then their four replacements, and let both workers return.
+
+**Where the worker's disk is kept.** The view forgets a removed worker, so the claim stores its disk and node id from the grant on. That is about 20 bytes for each claim. Claims from before level 7 get them with the first view at that level.
+
+**An explicit state in place of the booleans.** The format only allows adding, and level 6 must still store `stopAsked` and `stopping`, so a stored enum would say the same twice. Parked is a record of its own, `Absence`, and `Claim.state()` stays the one place that reads them.
+
+**The lane's lag.** A suspect's work used to leave the meter after 3 s, which credits its lane, as the attempt will probably be free. For a run that may be parked it now stays, goes to the root at parking, and comes back from there at adoption. Only a lost attempt credits the lane.
+
+**A cause of its own.** `peer_silent` was built first. But the Java client of 0.8.0 fails on a cause that it does not know, and would have done so whenever it read a parked task. So the cause is `suspended`, which no other running task bears, and the sentence of `why` says the rest.
+
+**The date or the shard's age for the deadline.** An idle shard saves its age only every few minutes, so each new owner would lengthen the wait. The pool's date is used, and a jump in either direction ends the wait.
+
+## What is left open
+
+- The heir is known by its disk, as all peers share one key. A worker's own credential belongs in `Claim.Custody` once there is one.
+- A worker that is still cut off cannot tell its removal from an outage of the pool, so it keeps its runs frozen for as long as that lasts. One that knows of its removal, and is not admitted again, kills them after `lost_after`.
+- To serve a restart of the peer too, no message need change. The successor fills `Orphans` from the cells that it inherits, and the shard lowers `LEAST_RUN_MS` and parks the claims of a peer that restarts on purpose.
+
+## Wrong guesses
+
+The first check of the escrow failed on 8 of 200 seeds. It compared the escrow with the time until the peer *saw* a run end, and a paused peer sees that late. It now judges runs that are still open, and the check of each result covers the rest.
