@@ -1,9 +1,10 @@
 """Spent plus held never exceeds minted, and no task is charged twice."""
 
+import math
 from collections.abc import Iterator
 
 from blackbox.checks.overlap import regressions
-from blackbox.history import History, given_s, service_s, span, suspended_ms
+from blackbox.history import POLLING_LAG_S, History, given_s, service_s, span, suspended_ms
 from blackbox.record import AUDITOR, BASELINE, Call, Json
 from blackbox.tasks import retries_used
 from blackbox.tree import is_under, leaf_shares

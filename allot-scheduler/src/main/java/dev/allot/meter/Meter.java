@@ -139,7 +139,7 @@ public final class Meter {
       count(run, -1);
       run.silentSlots = run.givenSlots() + run.gainedSlots();
       run.keptMs = silent ? ranMs : 0;
-      var _ = silent && !mayBeParked ? latelySilent.add(run) : latelySilent.remove(run);
+      var _ = (silent && !mayBeParked) ? latelySilent.add(run) : latelySilent.remove(run);
       run.told = null;
       evictions.forget(run);
       enter(run, silent ? Run.State.SILENT : Run.State.RUNNING, ranMs);

@@ -67,7 +67,7 @@ public final class Adoptions {
   /** Only a claim that knows its worker's disk can be parked. */
   Claim withCustody(Claim claim) {
     Member worker = router.view().member(requireNonNull(claim.worker()));
-    return worker == null || state.level < OwnerMessage.Orphan.FROM_LEVEL
+    return (worker == null || state.level < OwnerMessage.Orphan.FROM_LEVEL)
         ? claim
         : claim.inCustodyOf(worker, state.era());
   }

@@ -385,7 +385,7 @@ public final class Claims {
     return outcome.kind() == Outcome.Kind.GIVEN_BACK
         && (claim.state() == Claim.State.PARKED
             ? adoptions.succeeds(worker, claim)
-            : claim.wasAdopted() && holds(worker, claim));
+            : (claim.wasAdopted() && holds(worker, claim)));
   }
 
   private void record(PeerId worker, Claim claim, Outcome outcome) {

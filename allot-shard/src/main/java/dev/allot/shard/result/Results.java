@@ -109,7 +109,7 @@ public final class Results {
         claim.ends(),
         spec.process().pathOf(spec.process().stdout()),
         spec.process().pathOf(spec.process().stderr()),
-        running && claim.state() == Claim.State.PARKED ? Explanation.Cause.SUSPENDED : null,
+        (running && claim.state() == Claim.State.PARKED) ? Explanation.Cause.SUSPENDED : null,
         spec.job().position(),
         jobId > 0 ? Long.valueOf(jobId) : null,
         spec.tags(),

@@ -151,7 +151,7 @@ final class LongRuns {
         pool.hosts().stream()
             .filter(host -> !runs.agesMsOn(List.of(host.machine())).isEmpty())
             .toList();
-    return !workers.isEmpty() && dice.chance(0.5)
+    return (!workers.isEmpty() && dice.chance(0.5))
         ? workers
         : List.of(dice.oneOf(busy.isEmpty() ? pool.hosts() : busy));
   }

@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
-import dev.allot.gateway.PoolApi;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Release;
+import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;
@@ -213,8 +213,7 @@ class AdoptionStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(stage.running()).isEmpty();
-    assertThat(why(id))
-        .contains("allowance");
+    assertThat(why(id)).contains("allowance");
     assertThat(stage.call(PoolApi::ledger).holders())
         .anyMatch(holder -> holder.shard() != null && holder.heldMs() >= 100_000);
     voters.forEach(host -> host.machine().disk().setFull(false));
