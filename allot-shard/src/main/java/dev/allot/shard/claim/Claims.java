@@ -365,7 +365,7 @@ public final class Claims {
 
   private void receive(PeerId worker, Outcome outcome) {
     Claim claim = state.claims.get(outcome.task());
-    if (claim != null && claim.number() == outcome.claim()) {
+    if (claim != null && outcome.claim() == claim.number()) {
       if (disowns(worker, claim, outcome)) {
         expire(claim);
       } else if (holds(worker, claim)) {

@@ -102,7 +102,7 @@ class MisleadingReportsStoriesTest {
     Stage stage =
         new Stage(
             2,
-            Map.of("a", lane(1)),
+            Map.of("a", lane(1).withLostAfter("0")),
             peers(3, 8),
             peers(1, 16, "crashes").asWorkerOnly(),
             peers(1, 16, "pauses").asWorkerOnly());
@@ -120,9 +120,12 @@ class MisleadingReportsStoriesTest {
         .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isLessThan(5.0));
   }
 
-  @Test
-  void workThatWasLostWithItsPeerIsShownAsLost() {
-    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(4, 1), peers(1, 1, "doomed"));
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "20s"})
+  void workThatWasLostWithItsPeerIsShownAsLost(String lostAfter) {
+    Stage stage =
+        new Stage(
+            2, Map.of("a", lane(1).withLostAfter(lostAfter)), peers(4, 1), peers(1, 1, "doomed"));
     stage.submit(1, Stage.sleep("a", 600_000, 0, 1, "doomed"));
     stage.world.runForMs(65_000);
     stage.pool.host(4).machine().crash();

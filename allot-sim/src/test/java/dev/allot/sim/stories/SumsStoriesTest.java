@@ -79,7 +79,12 @@ class SumsStoriesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void aLostRunIsTakenOutOfTheStepsInWhichItRan(int lost) {
-    Stage stage = new Stage(2, Map.of("a", lane(1)), peers(6, 4));
+    assertTakenOut(lost, "0");
+    assertTakenOut(lost, "20s");
+  }
+
+  private static void assertTakenOut(int lost, String lostAfter) {
+    Stage stage = new Stage(2, Map.of("a", lane(1).withLostAfter(lostAfter)), peers(6, 4));
     stage.submit(24, sleep("a", 3_600_000));
     stage.world.runForMs(200_000);
     stage.pool.host(lost).machine().crash();

@@ -27,12 +27,12 @@ enum Defence {
               "final class Claims { final java.util.Set<Long> taken = new java.util.HashSet<>();",
               "state.reclaimedInTerm++;",
               "taken.add(claim.number());",
-              "boolean current =",
+              "if (claim != null && outcome.claim() == claim.number()) {",
               """
               if (taken.remove(outcome.claim())) {
                 state.queueOf(outcome.task()).lanePart.purse().settle(0, outcome.meteredMs());
               }
-              boolean current =
+              if (claim != null && outcome.claim() == claim.number()) {
               """))),
   WAIT_FOR_TASKS(
       Ordeal.CHURN,
