@@ -24,6 +24,10 @@ The shard **parks** a claim that has run for a minute. The removed worker freeze
 
 `model/adopt.pml` holds in 6.1 million states, and each of its ten planted bugs is found.
 
+The swarm catches all eleven of its planted bugs. Seeds 1 to 360 pass, with 152 adoptions. `ADOPT_BEYOND_A_CAP` is the rarest: it took dozens of the seeds that adopt anything, where each of the others took at most six.
+
+On real peers, in the scenario `long-tasks-outlast-silence`, one worker was cut off and another stopped for 25 s. All eight commands, four of them at most once, kept their process. They were adopted within 0.8 s of the healing. In the first run, the six charges that were read were 89.9 to 90.4 s, for 90 s of work.
+
 ## Options
 
 These were weighed by reading. Only the choice was built.
@@ -55,3 +59,5 @@ These were weighed by reading. Only the choice was built.
 ## Wrong guesses
 
 The first check of the escrow failed on 8 of 200 seeds. It compared the escrow with the time until the peer *saw* a run end, and a paused peer sees that late. It now judges runs that are still open, and the check of each result covers the rest.
+
+A checker also excused a run that a stop had killed by the incarnation that started it, and not by its heir (seed 354). Two checks of the black box likewise took a result's peer for the only one that had held the run.
