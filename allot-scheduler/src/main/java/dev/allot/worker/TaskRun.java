@@ -71,6 +71,7 @@ final class TaskRun {
   private long ceilingMb;
   private boolean paused;
   private boolean ended;
+  private boolean vacated;
 
   /** A sleep has no measured peak, so what it held at its end stands for that. */
   private long lastOfSleepMb;
@@ -240,8 +241,16 @@ final class TaskRun {
 
   void whenVacated(Runnable onVacated) {
     if (process != null) {
-      process.whenVacated(onVacated);
+      process.whenVacated(
+          () -> {
+            vacated = true;
+            onVacated.run();
+          });
     }
+  }
+
+  boolean vacated() {
+    return vacated;
   }
 
   boolean awaitsFileStore() {

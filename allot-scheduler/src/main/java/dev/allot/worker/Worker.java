@@ -39,6 +39,9 @@ public final class Worker {
   /** An orphan that is not adopted in this time lends its slots, as any paused task does. */
   private static final long ORPHAN_KEEPS_SLOTS_MS = 5_000;
 
+  /** The pool removes a silent peer well within this time. */
+  private static final long REMOVED_WITHIN_MS = 300_000;
+
   private final Context context;
 
   /** For runs, whose timers must outlive this incarnation. */
@@ -62,6 +65,7 @@ public final class Worker {
 
   private long lenderRefusedUntilMs = Long.MIN_VALUE;
   private boolean frozen;
+  private long frozenAtMs;
   private boolean cordoned;
   private boolean draining;
 
@@ -104,7 +108,10 @@ public final class Worker {
           run.orphan();
           run.reportTo(this::ended);
           links.to(run.shard).inherit(run);
-          room.inherit(run, run.run().devices());
+          if (!run.run().vacated()) {
+            room.inherit(run, run.run().devices());
+            run.run().whenVacated(() -> vacated(run));
+          }
         },
         (shard, outcome) -> links.to(shard).inherit(outcome, context.loop().nowMs()));
   }
@@ -130,7 +137,7 @@ public final class Worker {
       execution.adopt(answer.allowanceMs(), lease);
       pauseOrResume(List.of(execution));
     } else if (execution != null) {
-      stop(execution, Outcome.Cause.PEER_STOPPED, "", 0);
+      kill(execution);
     }
   }
 
@@ -300,6 +307,7 @@ public final class Worker {
     }
     if (lostTouch != frozen) {
       frozen = lostTouch;
+      frozenAtMs = context.loop().nowMs();
       context
           .trace()
           .log(
@@ -316,6 +324,8 @@ public final class Worker {
     pauseOrResume(all);
     if (frozen) {
       lease.renew();
+      all.stream().filter(this::forsaken).forEach(this::kill);
+      all = links.executions();
     }
     startHeld();
     boolean refusedLately = context.loop().nowMs() < lenderRefusedUntilMs;
@@ -330,6 +340,21 @@ public final class Worker {
     }
     links.resend();
     offers.review();
+  }
+
+  /**
+   * Whether no shard can still be waiting for it, if this peer is cut off. It may as well be the
+   * pool that is down, so a run is also kept for as long as it had run.
+   */
+  private boolean forsaken(Execution execution) {
+    long lostAfterMs = router.view().poolConfig().lanes().lostAfterMsOf(execution.lane());
+    long patienceMs = Math.max(lostAfterMs, frozenAtMs - execution.arrivedAtMs);
+    return execution.started()
+        && context.loop().nowMs() - frozenAtMs > patienceMs + REMOVED_WITHIN_MS;
+  }
+
+  private void kill(Execution execution) {
+    stop(execution, Outcome.Cause.PEER_STOPPED, "", 0);
   }
 
   /** Whether it is a borrower that holds more than the room that default limits leave for it. */

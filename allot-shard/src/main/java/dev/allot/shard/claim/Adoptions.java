@@ -220,8 +220,7 @@ public final class Adoptions {
       return;
     }
     for (Plea plea : List.copyOf(pleas.values())) {
-      if (affordable(plea)
-          && (plea.orphan().ended() || (jobHasRoom(plea) && hasPermits.test(plea)))) {
+      if (affordable(plea) && (plea.orphan().ended() || hasPermits.test(plea))) {
         adopt(plea);
       }
     }
@@ -231,11 +230,6 @@ public final class Adoptions {
     // After a restore the root may not even have what it owes.
     return state.ledgers.balance(Currency.SLOT_TIME) >= state.owedMs()
         && queueOf(plea).lanePart.purse().canRaise(plea.escrowMs() - claimOf(plea).owedMs());
-  }
-
-  private boolean jobHasRoom(Plea plea) {
-    TaskQueue queue = queueOf(plea);
-    return queue.limit == null || queue.limit.spare() > 0;
   }
 
   private void adopt(Plea plea) {
@@ -260,15 +254,10 @@ public final class Adoptions {
     count(pleas.remove(task), -1);
   }
 
-  /** A run that waits for permits is first in line, at its lane's decider and its job's issuer. */
+  /** A run that waits for permits is first in line, at its lane's decider. */
   private void count(@Nullable Plea plea, int sign) {
     if (plea != null && !plea.orphan().ended()) {
-      TaskQueue queue = queueOf(plea);
-      queue.lanePart.meter().expect(plea.shape(), sign * plea.slots());
-      queue.adopting += sign;
-      if (queue.limit != null) {
-        state.limits.changed(queue.limit);
-      }
+      queueOf(plea).lanePart.meter().expect(plea.shape(), sign * plea.slots());
     }
   }
 
@@ -294,11 +283,9 @@ public final class Adoptions {
               .formatted(claim.host(), Times.roughly(leftMs(claim)), claim.attempts().size()));
     }
     String lack =
-        !affordable(plea)
-            ? "shard " + state.shard + " has the allowance"
-            : jobHasRoom(plea)
-                ? "its lane's cap or sure share has room"
-                : "its job's limit has room";
+        affordable(plea)
+            ? "its lane's cap or sure share has room"
+            : "shard " + state.shard + " has the allowance";
     return new Explanation(
         Explanation.Cause.SUSPENDED,
         "Its peer %s was silent, and is back. It is suspended there, and goes on once %s."

@@ -88,7 +88,10 @@ public record Claim(
   /** Each but the first two holds slots on a worker. */
   public enum State {
     WAITING,
-    /** Its worker was removed, and may still have it, frozen. It has no escrow and no permits. */
+    /**
+     * Its worker was removed, and may still have it, frozen. It has no escrow and none of its
+     * lane's permits. It keeps its job's, or a later item would run in the middle of it.
+     */
     PARKED,
     RUNNING,
     /** Its worker is to end it within its grace period. */

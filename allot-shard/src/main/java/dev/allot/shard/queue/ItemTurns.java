@@ -51,7 +51,6 @@ final class ItemTurns {
     Set<Long> ids = new HashSet<>();
     int again = 0;
     for (TaskQueue queue : queues) {
-      again += queue.adopting;
       if (open.test(queue)) {
         ids.add(queue.id);
         again += queue.returned.size() + queue.pausing.size();

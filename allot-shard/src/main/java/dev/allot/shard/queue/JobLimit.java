@@ -25,7 +25,7 @@ public final class JobLimit {
 
   final Set<TaskQueue> queues = new LinkedHashSet<>();
 
-  /** Its tasks that are with workers, even if they have been given up as cancelled. */
+  /** Its tasks that are with workers, even if they are parked or were given up as cancelled. */
   public int inUse;
 
   private final Predicate<TaskQueue> placeable;
@@ -42,7 +42,7 @@ public final class JobLimit {
     this.mayStay = mayStay;
   }
 
-  public int spare() {
+  int spare() {
     return Math.max(0, permits - inUse);
   }
 
@@ -92,15 +92,13 @@ public final class JobLimit {
   }
 
   private int wanted() {
-    long ready =
-        queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum()
-            + queues.stream().mapToLong(queue -> queue.adopting).sum();
+    long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
     return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
   }
 
   private int limit() {
     return queues.stream()
-        .filter(queue -> (queue.open() && queue.waiting() > 0) || queue.adopting > 0)
+        .filter(queue -> queue.open() && queue.waiting() > 0)
         .mapToInt(queue -> queue.key().maxRunning())
         .min()
         .orElse(0);

@@ -90,9 +90,6 @@ public final class TaskQueue {
   /** Its claims whose tasks have their results, though they may still run. */
   public int stopping;
 
-  /** Its parked claims whose workers are back, and wait for permits. Never stored. */
-  public int adopting;
-
   public int claims;
   public long running;
   public long usedAtMs;

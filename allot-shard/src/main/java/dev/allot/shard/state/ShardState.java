@@ -511,7 +511,8 @@ public final class ShardState {
       if (claim.state() == Claim.State.PARKED) {
         owedMs += sign * claim.owedMs();
         var _ = sign > 0 ? parkedClaims.add(claim.task()) : parkedClaims.remove(claim.task());
-      } else if (queue.limit != null) {
+      }
+      if (queue.limit != null) {
         queue.limit.inUse += sign;
       }
     } else if (sign > 0) {

@@ -19,7 +19,12 @@ import java.util.Map;
 public final class AdoptionCheck implements Observer {
   private static final long MINUTE_MS = 60_000;
 
+  /** A shard looks at its parked claims with each tick, and must then commit. */
+  private static final long SLACK_MS = 3_000;
+
   private final RunCheck runs;
+  private final Map<String, Claim.Absence> parked = new HashMap<>();
+  private final Map<Claim.Absence, Long> firstSeenMs = new HashMap<>();
   private final Map<Grant, Claim> committed = new HashMap<>();
 
   private record Grant(int shard, long claim, PeerId heir) {}
@@ -44,9 +49,26 @@ public final class AdoptionCheck implements Observer {
     }
   }
 
+  /** Call it again and again while the task's worker stays away, and nothing else fails. */
+  public void checkWait(TaskStory story, long lostAfterMs, long nowMs) {
+    Claim.Absence absence = parked.get(story.id());
+    if (absence != null) {
+      long waitedMs = nowMs - firstSeenMs.computeIfAbsent(absence, _ -> nowMs);
+      RECOVERY.require(
+          lostAfterMs > 0 && waitedMs <= Math.min(absence.ranMs(), lostAfterMs) + SLACK_MS,
+          "%s is still parked after %d ms, with a lost_after of %d ms: %s",
+          story,
+          waitedMs,
+          lostAfterMs,
+          absence);
+    }
+  }
+
   private void note(int shard, ShardRecord changes) {
+    changes.closedClaims().forEach(task -> parked.remove(new TaskId(shard, task).toString()));
     for (Claim claim : changes.claims()) {
       Claim.Absence absence = claim.absence();
+      parked.compute(new TaskId(shard, claim.task()).toString(), (_, _) -> absence);
       if (absence != null) {
         RECOVERY.require(absence.ranMs() >= MINUTE_MS, "a brief run is waited for: %s", claim);
       } else if (claim.wasAdopted()) {

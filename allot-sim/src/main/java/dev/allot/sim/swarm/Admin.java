@@ -77,6 +77,11 @@ final class Admin {
     apply();
   }
 
+  void setLostAfter(String path, String time) {
+    plan.nodes().computeIfPresent(path, (_, node) -> node.withLostAfter(time));
+    apply();
+  }
+
   /** Cordons a host, or lets one in again. */
   void toggleCordon() {
     List<Member> cordons = views.latest().poolConfig().cordons();
@@ -120,7 +125,8 @@ final class Admin {
         .put(
             path,
             new Lanes.Node(weight, node.cap(), paused, node.shards(), null, node.maxWaiting())
-                .withTimeLimit(node.timeLimit()));
+                .withTimeLimit(node.timeLimit())
+                .withLostAfter(node.lostAfter()));
   }
 
   /** A swarm's load is too light to make a lane spread by itself. */
@@ -133,7 +139,8 @@ final class Admin {
               leaf,
               new Lanes.Node(
                       node.weight(), node.cap(), node.paused(), width, null, node.maxWaiting())
-                  .withTimeLimit(node.timeLimit()));
+                  .withTimeLimit(node.timeLimit())
+                  .withLostAfter(node.lostAfter()));
     }
   }
 

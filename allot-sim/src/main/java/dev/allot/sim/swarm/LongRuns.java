@@ -1,5 +1,12 @@
 package dev.allot.sim.swarm;
 
+import java.util.Map;
+import dev.allot.testkit.Fabric;
+import dev.allot.sim.check.ViewCheck;
+import dev.allot.sim.check.AdoptionCheck;
+import dev.allot.lane.LaneTree;
+import com.google.common.primitives.Longs;
+import com.google.common.collect.Iterables;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 
@@ -25,12 +32,18 @@ final class LongRuns {
   private static final long WORTH_A_WAIT_MS = 61_000;
   private static final int MOST_IN_A_LANE = 12;
 
+  /** The brief silences end well within this time. */
+  private static final long BRIEF_MS = 120_000;
+
+  private static final long SLACK_MS = 20_000;
+
   /** Enough for a lane's tasks to run one by one, and each to be parked and lost once. */
   private static final long DRAIN_MS = 3_600_000;
 
   private final SimulatedPool pool;
   private final World world;
   private final Scenario scenario;
+  private final ViewCheck views;
   private final TaskCheck tasks;
   private final RunCheck runs;
   private final JobCheck jobs;
@@ -43,6 +56,7 @@ final class LongRuns {
   LongRuns(
       SimulatedPool pool,
       Scenario scenario,
+      ViewCheck views,
       TaskCheck tasks,
       RunCheck runs,
       JobCheck jobs,
@@ -52,6 +66,7 @@ final class LongRuns {
     this.pool = pool;
     world = pool.world();
     this.scenario = scenario;
+    this.views = views;
     this.tasks = tasks;
     this.runs = runs;
     this.jobs = jobs;
@@ -64,6 +79,44 @@ final class LongRuns {
   static boolean drawnBy(long seed) {
     return Stream.of(RepairEnding.values()).noneMatch(ending -> ending.drawnBy(seed))
         && new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode())).chance(SEEDS);
+  }
+
+  /** Lanes and groups wait not at all, briefly, for long, or as by default. */
+  void drawPatience(Admin admin) {
+    for (String path : scenario.lanes().nodes().keySet()) {
+      if (dice.chance(0.4)) {
+        admin.setLostAfter(path, dice.oneOf(List.of("0", dice.between(1, 40) + "s", "10m")));
+        world.runForMs(1_000);
+      }
+    }
+  }
+
+  private long lostAfterMs(TaskStory story) {
+    LaneTree lanes = views.latest().poolConfig().lanes();
+    String path = story.request().lane();
+    return lanes.lostAfterMsOf(
+        Iterables.find(lanes.all(), lane -> lane.open() && lane.path().equals(path)).id());
+  }
+
+  /** No shard waits for longer than it may, and the workers kill their runs in the end. */
+  void cutOffForGood(AdoptionCheck adoptions) {
+    List<Machine> silent = Faults.machines(drawVictims());
+    Map<TaskStory, Long> agesMs = runs.agesMsOn(silent);
+    agesMs.keySet().retainAll(stories);
+    long patienceMs = 0;
+    for (Map.Entry<TaskStory, Long> run : agesMs.entrySet()) {
+      patienceMs = Longs.max(patienceMs, lostAfterMs(run.getKey()), run.getValue() + SLACK_MS);
+    }
+    log.accept("fault: cut off " + silent);
+    Fabric.Split split = world.network().split(silent);
+    long cutAtMs = world.nowMs();
+    while (world.nowMs() < cutAtMs + patienceMs + RunCheck.FORSAKEN_AFTER_MS + SLACK_MS) {
+      world.runForMs(5_000);
+      stories.forEach(story -> adoptions.checkWait(story, lostAfterMs(story), world.nowMs()));
+    }
+    agesMs.keySet().forEach(story -> runs.checkNotKeptFrozen(story, cutAtMs + SLACK_MS));
+    log.accept("undo: cut off " + silent);
+    split.heal();
   }
 
   /** More wait than limits admit, and will take the permits of those that are parked. */
@@ -106,13 +159,13 @@ final class LongRuns {
         .build();
   }
 
-  /** Every long run there must go on as the same attempt. */
+  /** Every long run there must go on as the same attempt, if its lane waits long enough. */
   void silenceBriefly() {
     List<Machine> silent = Faults.machines(drawVictims());
     runs.agesMsOn(silent)
         .forEach(
             (story, ageMs) -> {
-              if (ageMs >= WORTH_A_WAIT_MS && stories.contains(story)) {
+              if (ageMs >= WORTH_A_WAIT_MS && stories.contains(story) && lostAfterMs(story) >= BRIEF_MS) {
                 survivors.add(story);
               }
             });

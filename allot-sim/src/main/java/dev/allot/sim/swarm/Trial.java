@@ -84,6 +84,7 @@ public final class Trial {
   private final TaskCheck tasks;
   private final RunCheck runs;
   private final JobCheck jobs;
+  private final AdoptionCheck adoptions;
   private final Losses losses = new Losses();
   private final Faults faults;
   private final AimedFaults aimed;
@@ -133,6 +134,7 @@ public final class Trial {
     tasks = new TaskCheck(copies, views, commits);
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     jobs = new JobCheck(tasks, runs);
+    adoptions = new AdoptionCheck(runs);
     Dice faultDice = new Dice(world.forkRandom());
     FaultTargets targets = new FaultTargets(pool, views, faultDice);
     faults = new Faults(pool, targets, losses, faultDice);
@@ -188,7 +190,7 @@ public final class Trial {
             views,
             commits,
             runs,
-            new AdoptionCheck(runs),
+            adoptions,
             jobs,
             new UndoCheck(),
             new CordonCheck(),
@@ -299,10 +301,16 @@ public final class Trial {
 
   private void outliveSilences() {
     Dice own = new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode() + 1));
-    LongRuns longRuns = new LongRuns(pool, scenario, tasks, runs, jobs, teams, own, log);
+    LongRuns longRuns = new LongRuns(pool, scenario, views, tasks, runs, jobs, teams, own, log);
+    boolean parks = views.latest().level() >= OwnerMessage.Orphan.FROM_LEVEL;
+    if (parks) {
+      longRuns.drawPatience(admin);
+    }
     longRuns.begin();
-    if (own.chance(0.5) && views.latest().level() >= OwnerMessage.Orphan.FROM_LEVEL) {
+    if (parks && own.chance(0.4)) {
       longRuns.silenceBriefly();
+    } else if (own.chance(0.25)) {
+      longRuns.cutOffForGood(adoptions);
     } else {
       longRuns.silenceRoughly();
       teams.setWorking(own.chance(0.5));

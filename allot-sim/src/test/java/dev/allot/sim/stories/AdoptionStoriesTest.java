@@ -168,20 +168,47 @@ class AdoptionStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void itsPermitServesOthersMeanwhileAndThenItIsFirstInLine(boolean cap) {
-    stage = stageOf(new Lanes.Node(1, cap ? Integer.valueOf(1) : null, null, null, null), _ -> {});
-    TaskRequest.Builder limited = TaskRequest.builder("a").job("j").maxRunning(cap ? null : 1);
-    TaskRequest other = limited.sleepMs(150_000L).build();
-    String id = start(other.toBuilder().sleepMs(200_000L).needs(List.of("far")).build());
-    stage.submit(3, other);
+  @ValueSource(ints = {25, 200})
+  void noLaterItemOfItsJobPassesItWhetherItIsAdoptedOrLost(int silenceS) {
+    TaskRequest item = TaskRequest.builder("a").job("j").maxRunning(1).sleepMs(5_000L).build();
+    String id = start(item.toBuilder().key("j:0").sleepMs(200_000L).needs(List.of("far")).build());
+    String next = stage.submit(1, item.toBuilder().key("j:1").build()).getFirst();
+    stage.pool.start(stage.pool.add(peers(1, 2, "far").asWorkerOnly()));
+    SimulatedHost silent = stage.pool.host(9);
+    Fabric.Split split = stage.world.network().split(List.of(silent.machine()));
+    stage.world.runForMs(20_000);
+    stage.replicas(0).getFirst().machine().crash();
+    stage.world.runForMs(1000L * silenceS - 20_000);
+    split.heal();
+    stage.world.runForMs(300_000);
+
+    assertThat(stage.task(id).attempts()).isEqualTo(silenceS > 100 ? 2 : 1);
+    assertThat(resultOf(stage.task(next)).startedAtMs())
+        .isGreaterThanOrEqualTo(resultOf(stage.task(id)).finishedAtMs());
+  }
+
+  @Test
+  void aWorkerThatStaysCutOffKillsItFiveMinutesAfterAnyShardHasGivenUp() {
+    start(LONG);
+    cut();
+    stage.world.runForMs(590_000);
+    assertThat(stage.runs(run -> run.toMs() == Long.MAX_VALUE)).hasSize(1);
+    stage.world.runForMs(30_000);
+    assertThat(stage.runs(run -> run.toMs() == Long.MAX_VALUE)).isEmpty();
+  }
+
+  @Test
+  void itsCapServesOthersMeanwhileAndThenItIsFirstInLine() {
+    stage = stageOf(new Lanes.Node(1, 1, null, null, null), _ -> {});
+    String id = start(LONG);
+    stage.submit(3, sleep("a", 150_000));
     Fabric.Split split = cut();
     stage.world.runForMs(25_000);
     split.heal();
     stage.world.runForMs(130_000);
 
     assertThat(stage.running()).hasSize(1).allMatch(task -> task.needs() == null);
-    assertThat(why(id)).contains(cap ? "cap" : "limit");
+    assertThat(why(id)).contains("cap");
     stage.world.runForMs(15_000);
     assertThat(stage.running()).hasSize(1).allMatch(task -> task.needs() != null);
     stage.world.runForMs(100_000);

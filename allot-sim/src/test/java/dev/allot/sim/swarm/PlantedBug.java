@@ -74,11 +74,26 @@ enum PlantedBug {
       "return slots",
       Promise.CONSERVATION),
   ADOPT_BEYOND_A_CAP("shard/claim/Adoptions", "hasPermits.test(plea)", "true", Promise.PLACEMENT),
-  ADOPT_BEYOND_A_JOBS_LIMIT(
-      "shard/claim/Adoptions",
-      "queue.limit == null || queue.limit.spare() > 0",
-      "true",
+  FREE_A_PARKED_ITEMS_TURN(
+      "shard/state/ShardState",
+      "queue.limit.inUse += sign;",
+      "queue.limit.inUse += claim.holdsSlots() ? sign : 0;",
       Promise.JOB_LIMIT),
+  IGNORE_LOST_AFTER(
+      "shard/state/ShardState",
+      "return Math.min(ranMs, lanes.lostAfterMsOf(",
+      "return Math.min(ranMs, 300_000 + lanes.lostAfterMsOf(",
+      Promise.RECOVERY),
+  WAIT_FOR_LONGER_THAN_IT_RAN(
+      "shard/state/ShardState",
+      "return Math.min(ranMs, lanes.lostAfterMsOf(",
+      "return Math.min(2 * ranMs, lanes.lostAfterMsOf(",
+      Promise.RECOVERY),
+  KEEP_A_RUN_FROZEN_FOR_EVER(
+      "worker/Worker",
+      "all.stream().filter(this::forsaken).forEach(this::kill);",
+      "",
+      Promise.RECOVERY),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
@@ -250,7 +265,10 @@ enum PlantedBug {
           ADOPT_BEFORE_THE_COMMIT,
           ADOPT_WITHOUT_THE_PAST_USE,
           ADOPT_BEYOND_A_CAP,
-          ADOPT_BEYOND_A_JOBS_LIMIT ->
+          FREE_A_PARKED_ITEMS_TURN,
+          IGNORE_LOST_AFTER,
+          WAIT_FOR_LONGER_THAN_IT_RAN,
+          KEEP_A_RUN_FROZEN_FOR_EVER ->
           LongRuns.drawnBy(seed);
       default -> true;
     };

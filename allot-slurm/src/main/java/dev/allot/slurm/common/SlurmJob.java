@@ -95,6 +95,10 @@ public record SlurmJob(
         result == null ? null : End.of(result, state));
   }
 
+  public boolean awaitsItsNode() {
+    return reason.equals(reasonOf(Explanation.Cause.SUSPENDED));
+  }
+
   private static String reasonOf(Explanation.Cause cause) {
     return switch (cause) {
       case HELD -> "JobHeldUser";
