@@ -28,4 +28,9 @@ record LastingLoop(Loop process, Loop dated) implements Loop {
   public void atEndOfTurn(Runnable action) {
     process.atEndOfTurn(action);
   }
+
+  @Override
+  public void inBulk(Object source, double weight, Runnable action) {
+    process.inBulk(source, weight, action);
+  }
 }

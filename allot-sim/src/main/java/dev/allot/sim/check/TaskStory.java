@@ -124,7 +124,9 @@ public final class TaskStory {
     /** It was told to end before it had ended by itself. */
     boolean stopped;
 
-    /** While it ran, an operator's task wait, or minutes of suspension, allowed its peer to end it. */
+    /**
+     * While it ran, an operator's task wait, or minutes of suspension, allowed its peer to end it.
+     */
     boolean underTaskWait;
 
     /** It was repeated, and only an eviction can excuse that. */

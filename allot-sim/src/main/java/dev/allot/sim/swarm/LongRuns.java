@@ -1,27 +1,27 @@
 package dev.allot.sim.swarm;
 
-import java.util.Map;
-import dev.allot.testkit.Fabric;
-import dev.allot.sim.check.ViewCheck;
-import dev.allot.sim.check.AdoptionCheck;
-import dev.allot.lane.LaneTree;
-import com.google.common.primitives.Longs;
-import com.google.common.collect.Iterables;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.lane.LaneTree;
+import dev.allot.sim.check.AdoptionCheck;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.RunCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
+import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
+import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -165,7 +165,9 @@ final class LongRuns {
     runs.agesMsOn(silent)
         .forEach(
             (story, ageMs) -> {
-              if (ageMs >= WORTH_A_WAIT_MS && stories.contains(story) && lostAfterMs(story) >= BRIEF_MS) {
+              if (ageMs >= WORTH_A_WAIT_MS
+                  && stories.contains(story)
+                  && lostAfterMs(story) >= BRIEF_MS) {
                 survivors.add(story);
               }
             });

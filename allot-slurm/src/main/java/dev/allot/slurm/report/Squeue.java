@@ -136,7 +136,8 @@ public final class Squeue implements SlurmProgram {
         .add(
             "R reasonlist",
             "NODELIST(REASON)",
-            job -> job.host().isEmpty() || job.awaitsItsNode() ? "(" + job.reason() + ")" : job.host())
+            job ->
+                job.host().isEmpty() || job.awaitsItsNode() ? "(" + job.reason() + ")" : job.host())
         .add("N nodelist", "NODELIST", SlurmJob::host)
         .add("B batchhost", "EXEC_HOST", job -> job.host().isEmpty() ? "n/a" : job.host())
         .add("Y schednodes", "SCHEDNODES", _ -> NULL)
