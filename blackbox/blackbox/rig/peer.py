@@ -47,6 +47,7 @@ class Peer:
         # A folder that is empty on this peer alone, as where a mount is missing.
         self.unmounted: Path | None = None
         self.env: dict[str, str] = {}
+        self.java_options = ""
         self.slots = SLOTS
         self.cpus = cpu.allowed()
         self.may_exit = False
@@ -84,9 +85,10 @@ class Peer:
             *("--join", ",".join(self.join), "--slots", str(self.slots), *self.options),
             *("--record-runs", str(self._run_logs[-1])),
         ]
+        env = {"ALLOT_JAVA_OPTS": self.java_options} | os.environ | self.env
         with self.log.open("ab") as log:
             self._process = subprocess.Popen(
-                command, env=os.environ | self.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                command, env=env, stdin=subprocess.DEVNULL, stdout=log, stderr=log
             )
         self.may_exit = self.paused = False
         threading.Thread(target=self._await_exit, args=(self._process,), daemon=True).start()

@@ -38,6 +38,11 @@ class Pool:
         self._recorder = recorder
         self.client = Client(recorder, token="")
         self.peers = [Peer(number + 1, build, folder, recorder) for number in range(size)]
+        # As in `allot up`, peers that share a few cores compile no more than workers do.
+        if len(os.sched_getaffinity(0)) < 2 * size:
+            flags = (Path(__file__).parents[3] / "conf/worker.jvm.options").read_text().splitlines()
+            for peer in self.peers:
+                peer.java_options = " ".join(flag for flag in flags if flag.startswith("-"))
         self.key = str(self.peers[0].key)
         self._lane_file = folder / "lanes.json"
         self._lane_file.write_text(json.dumps(tree))

@@ -28,6 +28,9 @@ public final class Program {
   static Process startPeer(List<String> arguments, PeerSpec spec, PoolOptions options, Path log) {
     var flags = new ArrayList<>(flagsOf("peer"));
     flags.add("-Djava.library.path=" + home() + "/native:" + home() + "/native/META-INF/native");
+    if (spec.workerOnly()) {
+      flags.addAll(workerFlags());
+    }
     flags.addAll(options.jvmFlags());
     flags.addAll(requireNonNullElse(spec.jvmFlags(), List.of()));
 
@@ -111,12 +114,20 @@ public final class Program {
     return flags;
   }
 
-  /** What {@code bin/allot} adds where this many peers share the cores. */
-  public static List<String> flagsIfCrowded(int peers) throws IOException {
-    Path file = home().resolve("conf/crowded.jvm.options");
+  /** Where stable peers share a few cores, they can spare no more for compiling than a worker. */
+  public static List<String> flagsIfCrowded(int peers) {
     return Runtime.getRuntime().availableProcessors() >= CORES_TO_SPARE * peers
         ? List.of()
-        : Files.readAllLines(file).stream().filter(line -> line.startsWith("-")).toList();
+        : workerFlags();
+  }
+
+  /** They are read here, as a pool keeps its flags, and may outlive this build's folder. */
+  private static List<String> workerFlags() {
+    try (var lines = Files.lines(home().resolve("conf/worker.jvm.options"))) {
+      return lines.filter(line -> line.startsWith("-")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A cache serves only a class path that begins as it did in training. */
