@@ -2,6 +2,7 @@ package dev.allot.exec;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.allot.exec.run.RightOfWay;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
@@ -74,6 +75,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final long spareMb;
   private final long lastResortMb;
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
+  private final RightOfWay rightOfWay = new RightOfWay(runs, this::answer);
   private final MachineEnd machineEnd = new MachineEnd();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
@@ -212,7 +214,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     Attempt(Launch launch) {
       output = outputs.create(launch);
-      run = new CommandRun(launch, lease, output, ProcessRunner.this::answer, files, images);
+      run = new CommandRun(launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images);
     }
 
     Attempt begin() {

@@ -61,7 +61,8 @@ public final class CommandRun implements Runner.Run {
   private final Executor loop;
   private final @Nullable FileSupply files;
   private final @Nullable PeerImages images;
-  private final DesiredState desired = new DesiredState();
+  private final DesiredState desired;
+  private final RightOfWay rightOfWay;
   private final RunTimes times;
   private final CompletableFuture<Void> vacated = new CompletableFuture<>();
   private final Entrance entrance;
@@ -86,10 +87,13 @@ public final class CommandRun implements Runner.Run {
       LeaseTimer leaseTimer,
       RunOutput output,
       Executor loop,
+      RightOfWay rightOfWay,
       @Nullable FileSupply files,
       @Nullable PeerImages images) {
     times = new RunTimes(leaseTimer);
     entrance = new Entrance(launch.slots());
+    desired = new DesiredState(launch.slots());
+    this.rightOfWay = rightOfWay;
     this.images = images;
     this.files = files;
     this.launch = launch;
@@ -143,6 +147,13 @@ public final class CommandRun implements Runner.Run {
   @Override
   public void setSpeed(double speed) {
     desired.setSpeed(speed);
+    if (desired.owesAStepBack()) {
+      rightOfWay.speedFell();
+    }
+  }
+
+  DesiredState desired() {
+    return desired;
   }
 
   @Override

@@ -134,6 +134,11 @@ public final class CpuWatch {
     unsureMs = share.unsureMs();
   }
 
+  /** Whether it used no CPU between the last two looks. */
+  public boolean asleep() {
+    return idleNanos > 0;
+  }
+
   /** Any thread may ask. */
   public long keptFromCpuMs() {
     return keptFromCpuMs;

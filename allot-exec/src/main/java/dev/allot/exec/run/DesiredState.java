@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class DesiredState {
   private final List<Runnable> askers = new ArrayList<>();
   private final Set<TaskSignal> signals = new LinkedHashSet<>();
+  private final int slots;
   private double speed = 1;
+  private double knownSpeed = 1;
+  private boolean asleep;
   private boolean held = true;
   private @Nullable Runnable atGo;
   private long ceilingBytes = LimitWatch.NO_CEILING;
@@ -25,9 +28,14 @@ public final class DesiredState {
   private @Nullable String breach;
   private @Nullable Descriptor alarm;
 
+  DesiredState(int slots) {
+    this.slots = slots;
+  }
+
   /** Lets a run begin. If it is ready, that takes no other thread. */
   synchronized void go(double firstSpeed) {
     speed = firstSpeed;
+    knownSpeed = firstSpeed;
     held = false;
     if (atGo != null && !kill) {
       atGo.run();
@@ -88,12 +96,26 @@ public final class DesiredState {
     wake();
   }
 
-  /** Only the loss of full speed is urgent, as another task is about to need the CPU. */
+  /** Wakes nobody: see {@link RightOfWay}. */
   synchronized void setSpeed(double wanted) {
-    if (speed == 1 && wanted < 1) {
-      wake();
-    }
     speed = wanted;
+  }
+
+  synchronized void setAsleep(boolean sleeps) {
+    asleep = sleeps;
+  }
+
+  synchronized double givenSlots() {
+    return freeze ? 0 : slots * speed;
+  }
+
+  /** The cores that it would keep from a new task, by the speed that its thread knows of. */
+  synchronized int slotsComingFirst() {
+    return (speed == 1 || knownSpeed == 1) && !asleep && !freeze ? slots : 0;
+  }
+
+  synchronized boolean owesAStepBack() {
+    return speed < 1 && slotsComingFirst() > 0;
   }
 
   synchronized void setCeiling(long bytes) {
@@ -109,6 +131,7 @@ public final class DesiredState {
   }
 
   synchronized void wake() {
+    knownSpeed = speed;
     notifyAll();
     if (alarm != null) {
       alarm.raise();
@@ -134,7 +157,9 @@ public final class DesiredState {
     return taken;
   }
 
+  /** For the run's thread, which then acts on it. */
   synchronized double speed() {
+    knownSpeed = speed;
     return speed;
   }
 

@@ -354,6 +354,7 @@ final class Supervision {
     }
     boolean asked = askers.addAll(desired.takeAskers());
     long waitNanos = Math.min(cpu.follow(desired.speed(), asked), limits.follow(asked));
+    desired.setAsleep(cpu.asleep());
     if (limits.takeTripped()) {
       frozenInAbsence = !frozen;
       frozen = true;
