@@ -99,7 +99,7 @@ final class Scheduling {
     pool.setPaused(view.poolConfig().awaitsResume());
     pool.follow(
         view.poolConfig().lanes(),
-        pool.ring().next(view.members(), view.shards().sidelined()),
+        pool.ring().next(view.members(), view.slowPeers()),
         router.owners().stream().filter(router::answers).toList(),
         view.level());
     deciders.viewChanged(

@@ -115,8 +115,14 @@ public interface Membership {
   /** Null while it hears most of the voters. Otherwise no view can tell it who has failed. */
   @Nullable Outlook outlookIfCutOff();
 
-  /** Whether this peer's round trips are far longer than its neighbours', and not from its work. */
+  /** Whether this peer is far slower than its neighbours, and not from its work. */
   boolean slow();
+
+  /** Whether it has been slow, and has yet to earn back all its duties. */
+  boolean relieved();
+
+  /** The store has taken this long over a sync. */
+  void synced(long tookMs);
 
   /** What stands between this peer and a working membership, in sentences for an operator. */
   List<String> waitingFor();

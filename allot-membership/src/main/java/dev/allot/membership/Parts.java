@@ -1,5 +1,7 @@
 package dev.allot.membership;
 
+import dev.allot.membership.detector.DelayMeter;
+import dev.allot.membership.detector.OwnDuties;
 import dev.allot.env.Loop;
 import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
@@ -36,6 +38,8 @@ public final class Parts {
   public final VoterLiveness liveness;
   public final Witnesses witnesses;
   final Sluggishness sluggishness;
+  final DelayMeter meter;
+  final OwnDuties ownDuties;
   public final Heartbeats heartbeats;
   public final CheckIns checkIns;
   public final WatchedWorkers watchedWorkers;
@@ -59,7 +63,9 @@ public final class Parts {
     liveness = new VoterLiveness(self);
     witnesses = new Witnesses(self);
     sluggishness = new Sluggishness(loop);
-    heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, this::submit);
+    meter = new DelayMeter(loop);
+    heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, meter, this::submit);
+    ownDuties = new OwnDuties(self, meter, sluggishness, heartbeats, this::submit);
     checkIns = new CheckIns(self, health, liveness);
     briefings = new Briefings(self);
     watchedWorkers = new WatchedWorkers(self, health, liveness, briefings, this::submit);

@@ -19,8 +19,6 @@ import dev.allot.view.AgreedView;
 import dev.allot.view.Amendment;
 import dev.allot.view.AuditStamp;
 import dev.allot.view.Decree;
-import dev.allot.view.ShardAmendment;
-import dev.allot.view.ShardTable;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +32,6 @@ public final class ViewKeeper implements Membership {
   /** Only the proposer knows which suspects are excused, so the other voters seldom remind it. */
   private static final int REMINDER_TICKS = 8;
 
-  private static final int STEP_ASIDE_TICKS = 4;
   private static final int GRANT_TICKS = 4;
 
   private static final String MOVED_OR_COPIED =
@@ -52,7 +49,6 @@ public final class ViewKeeper implements Membership {
   private final Inbox inbox;
   private long tickedAtMs;
   private long ticks;
-  private boolean wasSlow;
 
   /** Why it does nothing: it cannot use its data folder yet, or cannot speak the pool's level. */
   private @Nullable String heldUpBecause;
@@ -156,7 +152,7 @@ public final class ViewKeeper implements Membership {
     parts.standing.tick();
     ticks++;
     watchSuspects(elapsedMs);
-    stepAsideIfSlow();
+    parts.ownDuties.tick();
     if (ticks % GRANT_TICKS == 0 && parts.proposer.warm() && anyStopPlanned()) {
       // What held up a grant may have ended with the last view, and nobody asks for another.
       parts.forwarder.hail();
@@ -173,31 +169,20 @@ public final class ViewKeeper implements Membership {
     return self.view().members().stream().anyMatch(member -> member.plannedStop().requested());
   }
 
-  private void stepAsideIfSlow() {
-    parts.sluggishness.judge(parts.heartbeats.reportedRoundTripsMs());
-    boolean slow = parts.sluggishness.slow();
-    if (slow != wasSlow) {
-      self.log(
-          wasSlow
-              ? "this peer answers as quickly as its neighbours again"
-              : "this peer's round trips take %d ms, far longer than its neighbours'; look at its network and CPU"
-                  .formatted(parts.sluggishness.ownMs()));
-    }
-    ShardTable shards = self.view().shards();
-    if (slow
-        && !self.workerOnly()
-        && (!wasSlow || ticks % STEP_ASIDE_TICKS == 0)
-        && shards.sidelined().size()
-            < ShardTable.mostSidelined(self.view().roster().stable().size())
-        && !shards.sidelined().contains(self.id())) {
-      propose(new ShardAmendment.Sideline(0, shards.set(0).term(), self.id(), false));
-    }
-    wasSlow = slow;
+  @Override
+  public boolean slow() {
+    return parts.sluggishness.slow()
+        || (self.admitted() && (self.member().silent() || self.member().resting()));
   }
 
   @Override
-  public boolean slow() {
-    return parts.sluggishness.slow() || (self.admitted() && self.member().silent());
+  public boolean relieved() {
+    return self.admitted() && self.member().relieved();
+  }
+
+  @Override
+  public void synced(long tookMs) {
+    parts.meter.synced(tookMs);
   }
 
   private void watchSuspects(long elapsedMs) {

@@ -113,7 +113,7 @@ public final class Router {
     if (member != null && member.workerOnly()) {
       // It has links to both already, so neither a start nor a failover waits for a handshake.
       for (Member watcher : view.watchers().usualOf(peer)) {
-        if (owners.contains(watcher.id()) && answers(watcher.id())) {
+        if (owners.contains(watcher.id()) && makesAHome(watcher.id())) {
           return watcher.id();
         }
       }
@@ -126,11 +126,16 @@ public final class Router {
     int first = Hashing.consistentHash(peer.bits(), count);
     for (int step = 0; step < count; step++) {
       PeerId owner = ownerOf((first + step) % count);
-      if (answers(owner)) {
+      if (makesAHome(owner)) {
         return owner;
       }
     }
     return ownerOf(first);
+  }
+
+  private boolean makesAHome(PeerId owner) {
+    Member member = view.member(owner);
+    return answers(owner) && member != null && !member.relieved();
   }
 
   /** Whether the peer is a member that nobody suspects. */

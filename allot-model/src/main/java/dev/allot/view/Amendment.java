@@ -13,4 +13,5 @@ public sealed interface Amendment
         ConfigAmendment,
         ShardAmendment,
         StopAmendment,
-        OwnUrl {}
+        OwnUrl,
+        ReliefChange {}

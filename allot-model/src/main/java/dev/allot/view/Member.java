@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerOnly whether it holds no shard, no vote and no duty. Any other peer is stable.
  * @param ownUrl where it serves clients under no shared name, if its address does not tell that
  * @param diedAtMs when the pool last lost an earlier life of this peer, only for people to read
+ * @param relief null unless it is a stable peer that has been slow, and lacks some duties for that
  */
 public record Member(
     PeerId id,
@@ -58,7 +59,8 @@ public record Member(
     Release release,
     PlannedStop plannedStop,
     @Since(6) @Nullable String ownUrl,
-    @Since(7) @Nullable Long diedAtMs) {
+    @Since(7) @Nullable Long diedAtMs,
+    @Since(7) @Nullable Relief relief) {
 
   /**
    * Stands among the refused accounts of a peer that cannot reach the file store. No account has
@@ -124,6 +126,7 @@ public record Member(
         Probation.NONE,
         Release.OWN,
         PlannedStop.none(0),
+        null,
         null,
         null);
   }
@@ -196,6 +199,15 @@ public record Member(
     return probation != Probation.NONE;
   }
 
+  public boolean relieved() {
+    return relief != null;
+  }
+
+  /** Whether it is relieved, and is not yet being tried with a shard. */
+  public boolean resting() {
+    return relief != null && relief.shards() == 0;
+  }
+
   /** Whether both are lives of one peer: they have one disk, or one node id. */
   public boolean samePeerAs(Member other) {
     return disk == other.disk || (node != null && node.equals(other.node));
@@ -226,14 +238,18 @@ public record Member(
   }
 
   public Member asNewDisk() {
-    return admitted(true, diedAtMs);
+    return admitted(true, diedAtMs, relief);
   }
 
   public Member afterDeathAt(@Nullable Long wallMs) {
-    return admitted(newDisk, wallMs);
+    return admitted(newDisk, wallMs, relief);
   }
 
-  private Member admitted(boolean onNewDisk, @Nullable Long deathMs) {
+  public Member withRelief(@Nullable Relief standing) {
+    return admitted(newDisk, diedAtMs, standing);
+  }
+
+  private Member admitted(boolean onNewDisk, @Nullable Long deathMs, @Nullable Relief standing) {
     return new Member(
         id,
         address,
@@ -258,7 +274,8 @@ public record Member(
         release,
         plannedStop,
         ownUrl,
-        deathMs);
+        deathMs,
+        standing);
   }
 
   public Member asStopping() {
@@ -336,7 +353,8 @@ public record Member(
         release,
         stop,
         own,
-        diedAtMs);
+        diedAtMs,
+        relief);
   }
 
   /**

@@ -108,6 +108,15 @@ public interface View {
 
   ShardTable shards();
 
+  /** Those that are sidelined or rest, and so should get only the tasks that they ask for. */
+  default List<PeerId> slowPeers() {
+    return Stream.concat(
+            shards().sidelined().stream(),
+            roster().stable().stream().filter(Member::resting).map(Member::id))
+        .distinct()
+        .toList();
+  }
+
   PoolConfig poolConfig();
 
   /** The agreed level. A format that is newer must be neither sent nor stored. */

@@ -73,7 +73,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     runner = world.runner();
     processLoop = world.loop();
     scope = new Scope(world.loop());
-    ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope);
+    ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope, this::synced);
     PeerId id = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
     context =
         new Context(
@@ -91,6 +91,10 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);
     replication =
         config.workerOnly() ? new NoReplicas() : new ReplicaManager(context, membership, this);
+  }
+
+  private void synced(long tookMs) {
+    membership.synced(tookMs);
   }
 
   /** Null until a view admits it. */

@@ -124,7 +124,7 @@ public final class Peer implements Network.Listener {
 
   /** Whether clients would be served sooner by another peer. */
   public boolean slow() {
-    return present.membership.slow() || plannedStop.goingAway();
+    return present.membership.slow() || present.membership.relieved() || plannedStop.goingAway();
   }
 
   /**

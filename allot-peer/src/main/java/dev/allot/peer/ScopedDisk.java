@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import java.util.function.LongConsumer;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The disk as one incarnation sees it: its callbacks end when the incarnation does. */
-record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Store, StateFile {
+record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer onSyncMs) implements Store, StateFile {
   @Override
   public byte @Nullable [] get(byte[] key) {
     return store.get(key);
@@ -66,7 +67,18 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope) implements Stor
 
   @Override
   public void sync(Runnable onDurable) {
-    store.sync(scope.guard(onDurable));
+    long beganMicros = idleMicros();
+    store.sync(
+        scope.guard(
+            () -> {
+              onSyncMs.accept((idleMicros() - beganMicros) / 1000);
+              onDurable.run();
+            }));
+  }
+
+  /** It stands still while the loop works, which delays the news of a sync and not the disk. */
+  private long idleMicros() {
+    return scope.nowMicros() - scope.cpuMicros();
   }
 
   @Override

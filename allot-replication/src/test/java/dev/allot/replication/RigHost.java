@@ -242,6 +242,14 @@ final class RigHost implements Network.Listener, ShardLog.Listener, Membership {
   }
 
   @Override
+  public void synced(long tookMs) {}
+
+  @Override
+  public boolean relieved() {
+    return false;
+  }
+
+  @Override
   public boolean slow() {
     return false;
   }

@@ -23,6 +23,7 @@ public final class Machine {
   private final Traffic traffic = new Traffic();
   private final Commands commands = new Commands();
   private @Nullable Endpoint endpoint;
+  private int stallings;
   private @Nullable SimulatedRunner runner;
   private boolean poweredOff;
   private long wallOffsetMicros;
@@ -142,6 +143,20 @@ public final class Machine {
   public void resume() {
     if (endpoint != null) {
       endpoint.loop().resume();
+    }
+  }
+
+  /** Its host withholds the CPU for this long, again and again. Zero ends that. */
+  public void setStalls(long forMs, long betweenMs) {
+    stall(++stallings, forMs, betweenMs);
+  }
+
+  private void stall(int ofStalling, long forMs, long betweenMs) {
+    if (forMs > 0 && ofStalling == stallings) {
+      if (endpoint != null) {
+        endpoint.loop().holdUp(forMs * 1000);
+      }
+      world.afterMs(forMs + betweenMs, () -> stall(ofStalling, forMs, betweenMs));
     }
   }
 

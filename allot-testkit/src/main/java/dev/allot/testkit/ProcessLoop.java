@@ -17,6 +17,7 @@ final class ProcessLoop implements Loop {
   private long busyUntilMicros;
   private long occupiedMicros;
   private final BulkLine bulk = new BulkLine(this, () -> occupiedMicros);
+  private long heldUpUntilMicros;
 
   ProcessLoop(World world, Machine machine) {
     this.world = world;
@@ -30,7 +31,8 @@ final class ProcessLoop implements Loop {
 
   @Override
   public long cpuMicros() {
-    return occupiedMicros - Math.max(0, busyUntilMicros - world.nowMicros());
+    return occupiedMicros
+        - Math.max(0, busyUntilMicros - Math.max(world.nowMicros(), heldUpUntilMicros));
   }
 
   @Override
@@ -126,6 +128,13 @@ final class ProcessLoop implements Loop {
       inBackground(micros, this::endWork);
     }
     return busyUntilMicros;
+  }
+
+  /** The same, but it uses no CPU time. */
+  void holdUp(long micros) {
+    heldUpUntilMicros = world.nowMicros() + micros;
+    occupy(micros);
+    occupiedMicros -= micros;
   }
 
   private void endWork() {

@@ -2,6 +2,7 @@ package dev.allot.gateway.pool;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.view.Relief;
 import com.google.common.collect.Streams;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -82,6 +83,7 @@ public final class StatusReader {
                                 Streams.concat(
                                         loads.troubles().stream(),
                                         slowPeers(view),
+ relievedPeers(view),
                                         silentPeers(view))
                                     .toList(),
                                 list.slotsOpen(),
@@ -169,6 +171,22 @@ public final class StatusReader {
                     peer.toString(),
                     requireNonNull(view.member(peer)).host(),
                     "was slow, so other peers keep its part of the task store for a while. If this repeats, check its disk, network and CPU"));
+  }
+
+  private static Stream<PoolStatus.Trouble> relievedPeers(View view) {
+    return view.roster().stable().stream()
+        .filter(Member::relieved)
+        .map(
+            peer -> {
+              Relief relief = requireNonNull(peer.relief());
+              String standing =
+                  peer.resting()
+                      ? "is relieved of its shards and clients, as it "
+                      : "gets its shards back one at a time, and has reached %d. It was relieved as it "
+                          .formatted(relief.shards());
+              return new PoolStatus.Trouble(
+                  peer.id().toString(), peer.host(), standing + relief.cause().symptom());
+            });
   }
 
   private static Stream<PoolStatus.Trouble> silentPeers(View view) {

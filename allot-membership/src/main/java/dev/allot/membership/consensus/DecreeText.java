@@ -2,6 +2,7 @@ package dev.allot.membership.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Objects;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
@@ -59,6 +60,11 @@ final class DecreeText {
           case ANSWERING -> "gives tasks again to";
           case NONE -> "ends the probation of";
         };
+      }
+      if (!Objects.equals(earlier.relief(), member.relief())) {
+        return member.resting()
+            ? "relieves the slow"
+            : member.relieved() ? "tries one more shard on" : "gives all duties back to";
       }
       if (earlier.cordoned() == member.cordoned()) {
         return "notes the accounts of";

@@ -2,6 +2,9 @@ package dev.allot.membership.detector;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import dev.allot.membership.message.MembershipMessage.Delays;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.local.Expiring;
@@ -51,6 +54,7 @@ public final class Heartbeats {
   private final Witnesses witnesses;
   private final Accuser accuser;
   private final Sluggishness sluggishness;
+  private final DelayMeter meter;
 
   /** Members that are watched for a while although they are no neighbours. */
   private final Expiring<PeerId, WatchedLink> strangers;
@@ -68,8 +72,10 @@ public final class Heartbeats {
       VoterLiveness liveness,
       Witnesses witnesses,
       Sluggishness sluggishness,
+      DelayMeter meter,
       Consumer<Petition> submit) {
     this.sluggishness = sluggishness;
+    this.meter = meter;
     this.self = self;
     this.health = health;
     this.liveness = liveness;
@@ -150,11 +156,15 @@ public final class Heartbeats {
   }
 
   /** Those of the neighbours in this peer's zone. */
-  public long[] reportedRoundTripsMs() {
+  long[] reportedRoundTripsMs() {
     return neighbours.values().stream()
         .filter(this::inOwnZone)
         .mapToLong(WatchedLink::reportedRoundTripMs)
         .toArray();
+  }
+
+  Stream<Delays> reportedDelays() {
+    return neighbours.values().stream().map(WatchedLink::reportedDelays).filter(Objects::nonNull);
   }
 
   private boolean inOwnZone(WatchedLink link) {
@@ -192,7 +202,8 @@ public final class Heartbeats {
         heldMs,
         liveness.ages(),
         sluggishness.ownMs(),
-        replyTo);
+        replyTo,
+        self.admitted() && self.view().level() >= 7 ? meter.delays() : null);
   }
 
   public void receive(PeerId from, Beat beat) {

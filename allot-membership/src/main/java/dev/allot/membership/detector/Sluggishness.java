@@ -53,6 +53,10 @@ public final class Sluggishness {
     warmAtMs = loop.nowMs() + WARM_UP_MS;
   }
 
+  boolean warm() {
+    return loop.nowMs() >= warmAtMs;
+  }
+
   /**
    * A throttled peer runs in bursts, and a round trip may fit into one. Its timer shows the gaps.
    */
@@ -82,7 +86,7 @@ public final class Sluggishness {
     Arrays.sort(own);
     ownMs = own[0] == UNKNOWN ? UNKNOWN : own[SAMPLES / 4];
     long[] others = Arrays.stream(neighboursMs).filter(ms -> ms != UNKNOWN).sorted().toArray();
-    if (others.length < 2 || loop.nowMs() < warmAtMs) {
+    if (others.length < 2 || !warm()) {
       clear();
       return;
     }

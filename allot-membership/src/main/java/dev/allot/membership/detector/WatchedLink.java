@@ -2,6 +2,7 @@ package dev.allot.membership.detector;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.membership.message.MembershipMessage.Delays;
 import dev.allot.membership.message.MembershipMessage.Beat;
 import dev.allot.view.Member;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,10 @@ final class WatchedLink {
 
   long reportedRoundTripMs() {
     return last == null ? Sluggishness.UNKNOWN : last.roundTripMs();
+  }
+
+  @Nullable Delays reportedDelays() {
+    return last == null ? null : last.delays();
   }
 
   long dueAtMs() {

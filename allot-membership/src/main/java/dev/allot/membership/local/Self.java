@@ -104,6 +104,7 @@ public final class Self {
         release(),
         PlannedStop.none(0),
         null,
+        null,
         null);
   }
 

@@ -39,8 +39,13 @@ public sealed interface MembershipMessage extends Message {
       long heldMs,
       byte[] voterAges,
       long roundTripMs,
-      @Nullable Address replyTo)
+      @Nullable Address replyTo,
+      @Since(7) @Nullable Delays delays)
       implements MembershipMessage {}
+
+  /** How long a stable peer has lately stalled and synced. Each is -1 if that is not known. */
+  @Since(7)
+  record Delays(long stallMs, long syncMs) {}
 
   /** Tells a sentinel that these peers have left the sender without an answer. */
   record Doubt(List<PeerId> peers) implements MembershipMessage {}

@@ -1,5 +1,7 @@
 package dev.allot.membership.rules;
 
+import dev.allot.view.Relief;
+import dev.allot.view.ReliefChange;
 import com.google.common.collect.Iterables;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -400,6 +402,7 @@ public final class ViewDraft {
             changed.put(peer, member.servingAt(url));
           }
         }
+        case ReliefChange change -> relieve(change);
         case StopAmendment _ -> {}
         case ProbationChange change ->
             probation.allowed(change, wallMs).forEach(peer -> changed.put(peer.id(), peer));
@@ -458,6 +461,17 @@ public final class ViewDraft {
     // Once it was chosen, a decree that makes no view would stop every peer at every start.
     base.next(decree);
     return decree;
+  }
+
+  /** If most were relieved, their duties would crowd onto the rest. */
+  private void relieve(ReliefChange change) {
+    Member member = member(change.member());
+    if (member != null
+        && Objects.equals(member.relief(), change.from())
+        && (member.relieved()
+            || roster().stable().stream().filter(Member::relieved).count() < Relief.mostOf(size))) {
+      change(member.withRelief(change.to()));
+    }
   }
 
   /**

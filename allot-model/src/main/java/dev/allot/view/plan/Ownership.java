@@ -37,20 +37,24 @@ final class Ownership {
     PeerId present = draft.owner();
     Comparator<Seat> order =
         Comparator.comparing((Seat seat) -> !seat.whole())
-            .thenComparing(seat -> succession.probationOf(seat.id()))
+            .thenComparing(seat -> succession.unfitnessOf(seat.id()))
+            .thenComparing(seat -> succession.relieved(seat.id()))
             .thenComparing(seat -> !draft.base().seated(seat.id()))
             .thenComparingInt(seat -> owned.count(seat.id()) - (seat.id().equals(present) ? 1 : 0))
             .thenComparingInt(seat -> clashes(draft, seat.id()));
     hand(draft, Collections.min(draft.seats(), order).id());
   }
 
-  /** Gives a newcomer its first shard early, while few others would wait for its cold code. */
+  /**
+   * Gives a newcomer its first shard early, while few others would wait for its cold code, and a
+   * relieved peer those that it is tried with.
+   */
   void introduce() {
     for (SetDraft draft : movable) {
       for (Seat seat : draft.seats()) {
-        if (owned.count(seat.id()) == 0
+        if (owned.count(seat.id()) < succession.trialShardsOf(seat.id())
             && owned.count(draft.owner()) > 1
-            && succession.welcome(seat.id())) {
+            && !succession.relieved(draft.owner())) {
           hand(draft, seat.id());
         }
       }

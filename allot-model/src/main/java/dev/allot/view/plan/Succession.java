@@ -1,5 +1,6 @@
 package dev.allot.view.plan;
 
+import dev.allot.view.Relief;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
@@ -11,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** What probation means for the choice of owners. */
+/** What probation and relief mean for the choice of owners. */
 final class Succession {
   private final Map<PeerId, Member> trusted = new HashMap<>();
   private final Multiset<String> onProbationByZone = HashMultiset.create();
@@ -36,9 +37,27 @@ final class Succession {
     return !anySuspect;
   }
 
-  Member.Probation probationOf(PeerId peer) {
+  private Member.Probation probationOf(PeerId peer) {
     Member member = trusted.get(peer);
     return member == null ? Member.Probation.SILENT : member.probation();
+  }
+
+  /** How much better it is to leave this peer without a shard. A relieved one still answers. */
+  int unfitnessOf(PeerId peer) {
+    Member member = trusted.get(peer);
+    return member == null || member.silent() ? 3 : member.resting() ? 2 : member.onProbation() ? 1 : 0;
+  }
+
+  boolean relieved(PeerId peer) {
+    Member member = trusted.get(peer);
+    return member != null && member.relieved();
+  }
+
+  /** Up to how many shards it is given singly, to show how it bears them. */
+  int trialShardsOf(PeerId peer) {
+    Member member = trusted.get(peer);
+    Relief relief = member == null || member.onProbation() ? null : member.relief();
+    return relief != null ? relief.shards() : welcome(peer) ? 1 : 0;
   }
 
   /**
@@ -48,18 +67,19 @@ final class Succession {
     Member member = trusted.get(peer);
     return member != null
         && !member.onProbation()
+        && !member.relieved()
         && !(severalZones && onProbationByZone.count(member.zone()) > 1);
   }
 
-  /** Whether the owner is on probation, and a better replica could open the shard at once. */
+  /** Whether the owner is on probation or rests, and a better replica could open the shard at once. */
   boolean shouldTakeOver(SetDraft draft) {
-    Member.Probation owners = probationOf(draft.owner());
+    int owners = unfitnessOf(draft.owner());
     List<Seat> answering =
         draft.seats().stream()
             .filter(seat -> probationOf(seat.id()) != Member.Probation.SILENT)
             .toList();
     return answering.size() >= ReplicaSet.COPIES
         && answering.stream()
-            .anyMatch(seat -> seat.whole() && probationOf(seat.id()).compareTo(owners) < 0);
+            .anyMatch(seat -> seat.whole() && unfitnessOf(seat.id()) < owners);
   }
 }

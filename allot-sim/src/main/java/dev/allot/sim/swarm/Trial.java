@@ -56,6 +56,7 @@ public final class Trial {
   private static final double EACH_AIMED_FAULT = 0.05;
   private static final double STORMS_WITH_IDENTITY_FAULTS = 0.3;
   private static final double STORMS_WITH_PLANNED_STOPS = 0.25;
+  private static final double POOLS_WITH_SLOW_PEERS = 0.15;
   private static final double ROLLS = 0.02;
   private static final double POOLS_WITH_WORKERS = 0.25;
   private static final double MIXED_POOLS = 0.2;
@@ -91,6 +92,7 @@ public final class Trial {
   private final IdentityFaults identities;
   private final PlannedStops stops;
   private final Repairs repairs;
+  private final SlowPeers slowPeers;
 
   /** Null in a pool with no worker-only peers. */
   private final @Nullable WorkerFaults fleet;
@@ -170,6 +172,7 @@ public final class Trial {
             stops,
             new Dice(new SplittableRandom(~Long.reverseBytes(seed))),
             log);
+    slowPeers = new SlowPeers(pool, new Dice(new SplittableRandom(Long.rotateLeft(~seed, 32))));
     Dice fleetDice = new Dice(new SplittableRandom(Long.reverse(seed)));
     fleet =
         fleetDice.chance(POOLS_WITH_WORKERS)
@@ -249,6 +252,9 @@ public final class Trial {
       repeats.joinStorm();
       weatherAStorm();
       demandEveryResult();
+    }
+    if (slowPeers.dice().chance(POOLS_WITH_SLOW_PEERS)) {
+      weatherSlowPeers();
     }
     if (dice.chance(ORDERLY_STOPS)) {
       demandASafeStop();
@@ -348,6 +354,21 @@ public final class Trial {
     world.runForMs(Faults.LONGEST_RESTART_MS);
     teams.setWorking(false);
     demandRecovery(stormEpoch);
+  }
+
+  /** It takes longer than a storm to be relieved, so they are slow before one, and may outlast it. */
+  private void weatherSlowPeers() {
+    teams.setWorking(true);
+    Faults.Strike strike = slowPeers.strike();
+    log.accept(strike.description());
+    world.runForMs(slowPeers.dice().between(8_000, 15_000));
+    if (slowPeers.dice().chance(0.5)) {
+      strike.undo().run();
+      world.runForMs(slowPeers.dice().between(0, 20_000));
+    }
+    nemesis.strikeAfterMs(0, () -> new Faults.Strike("slow peers stay so", strike.undo()));
+    weatherAStorm();
+    demandEveryResult();
   }
 
   private ShortRetention makeFreshResults() {

@@ -21,6 +21,7 @@ class SlowPeerStoriesTest {
   private static final Map<String, Lanes.Node> LANES = Map.of("batch", lane(1), "quick", lane(1));
 
   @Test
+  @AtLevel6
   void itHoldsUpNoStartAfterFiveSecondsAndGetsShardsAgainOnceWell() {
     Stage stage = new Stage(16, LANES, peers(8, 4));
     SimulatedHost sick = stage.pool.host(3);
@@ -54,6 +55,7 @@ class SlowPeerStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void twoOfFiveBothGiveUpTheirShards() {
     Stage stage = new Stage(16, LANES, peers(5, 4));
     List<SimulatedHost> sick = List.of(stage.pool.host(0), stage.pool.host(3));
@@ -66,6 +68,7 @@ class SlowPeerStoriesTest {
   }
 
   @Test
+  @AtLevel6
   void peersThatDrainHandTheirCopiesToItRatherThanTakeThemAway() {
     Stage stage = new Stage(4, LANES, peers(6, 4));
     List<String> ids = stage.submit(500, sleep("batch", 10, 0, 1, "gpu"));
@@ -93,6 +96,44 @@ class SlowPeerStoriesTest {
     assertThat(stage.view().shards().sets())
         .flatMap(ReplicaSet::everySeat)
         .allMatch(seat -> stage.view().member(seat.id()) != null);
+  }
+
+  @Test
+  void itHoldsUpNoStartAfterFiveSecondsThoughItKeepsItsSeats() {
+    Stage stage = new Stage(16, LANES, peers(8, 4));
+    SimulatedHost sick = stage.pool.host(3);
+    stage.submit(2_000, sleep("batch", 3_000));
+    stage.world.runForMs(5_000);
+
+    stage.world.network().setSlowSender(sick.machine(), 30, 0.1);
+    stage.world.runForMs(5_000);
+
+    for (int task = 0; task < 100; task++) {
+      long sentAtMs = stage.world.nowMs();
+      String id = stage.submit(1, sleep("quick", 50)).getFirst();
+      stage.world.runForMs(400);
+      Stage.Run run = stage.runs(each -> each.id().equals(id)).getFirst();
+      assertThat(run.fromMs() - sentAtMs).isLessThan(20);
+      assertThat(run.machine()).isNotEqualTo(sick.machine());
+      assertThat(stage.plainWorkers()).isEmpty();
+    }
+    assertThat(stage.running()).hasSizeGreaterThan(7 * 4);
+  }
+
+  @Test
+  void ofTwoInFiveOneGivesUpItsSeatsTooSoThatThreeOfEachSetAreQuick() {
+    Stage stage = new Stage(16, LANES, peers(5, 4));
+    List<SimulatedHost> sick = List.of(stage.pool.host(0), stage.pool.host(3));
+    stage.world.runForMs(10_000);
+
+    sick.forEach(host -> stage.world.network().setSlowSender(host.machine(), 30, 0));
+    stage.world.runForMs(10_000);
+
+    for (int shard = 0; shard < 16; shard++) {
+      List<SimulatedHost> replicas = stage.replicas(shard);
+      assertThat(replicas.getFirst()).isNotIn(sick);
+      assertThat(replicas).filteredOn(host -> !sick.contains(host)).hasSize(3);
+    }
   }
 
   @Test

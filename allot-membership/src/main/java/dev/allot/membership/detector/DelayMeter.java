@@ -1,0 +1,104 @@
+package dev.allot.membership.detector;
+
+import static dev.allot.membership.detector.Sluggishness.UNKNOWN;
+
+import dev.allot.env.Loop;
+import dev.allot.membership.message.MembershipMessage.Delays;
+import java.util.Arrays;
+
+/**
+ * Measures how long a stable peer stalls and syncs. Each figure is the median of the last few
+ * seconds, so one pause or one burst of writes does not move it.
+ */
+public final class DelayMeter {
+  private static final int SECONDS = 5;
+
+  /** A stall is seen only if a timer falls due in it. A peer with no seat is worth fewer. */
+  private static final long LONGEST_GAP_MS = 100;
+
+  private static final long LONGEST_GAP_UNSEATED_MS = 1000;
+
+  /** Its multiples spread evenly, so that the timer keeps step with no cycle of stalls. */
+  private static final double GOLDEN_RATIO = 0.6180339887;
+
+  /** A thread that gets this much of a core is late from its work, as its successor would be. */
+  private static final double MOST_BUSY = 0.6;
+
+  private final Loop loop;
+  private final Window stalls = new Window();
+  private final Window syncs = new Window();
+  private boolean started;
+  private boolean seated;
+  private double phase;
+  private long secondBeganMs;
+  private long cpuThenMicros;
+  private long longestStallMs;
+  private long syncedMs;
+  private long syncCount;
+  private Delays delays = new Delays(UNKNOWN, UNKNOWN);
+
+  private static final class Window {
+    private final long[] ms = new long[SECONDS];
+    private long count;
+
+    void add(long sampleMs) {
+      ms[(int) (count++ % SECONDS)] = sampleMs;
+    }
+
+    long medianMs() {
+      return count < SECONDS ? UNKNOWN : Arrays.stream(ms).sorted().toArray()[SECONDS / 2];
+    }
+  }
+
+  public DelayMeter(Loop loop) {
+    this.loop = loop;
+  }
+
+  Delays delays() {
+    return delays;
+  }
+
+  public void synced(long tookMs) {
+    syncedMs += Math.max(0, tookMs);
+    syncCount++;
+  }
+
+  /** Call it about once a second. */
+  void endSecond(boolean hasSeats) {
+    seated = hasSeats;
+    long cpuMicros = loop.cpuMicros();
+    if (started) {
+      boolean busy = cpuMicros - cpuThenMicros > MOST_BUSY * 1000 * (loop.nowMs() - secondBeganMs);
+      stalls.add(busy ? 0 : longestStallMs);
+      if (syncCount > 0) {
+        syncs.add(syncedMs / syncCount);
+      } else if (!hasSeats) {
+        syncs.count = 0;
+      }
+      delays = new Delays(stalls.medianMs(), syncs.medianMs());
+    } else {
+      started = true;
+      setTimer();
+    }
+    secondBeganMs = loop.nowMs();
+    cpuThenMicros = cpuMicros;
+    longestStallMs = 0;
+    syncedMs = 0;
+    syncCount = 0;
+  }
+
+  /** Lateness that the thread's own work could explain is no stall. */
+  private void setTimer() {
+    phase = (phase + GOLDEN_RATIO) % 1;
+    long gapMs = 1 + (long) (phase * (seated ? LONGEST_GAP_MS : LONGEST_GAP_UNSEATED_MS));
+    long dueAtMs = loop.nowMs() + gapMs;
+    long cpuMicros = loop.cpuMicros();
+    loop.afterMs(
+        gapMs,
+        () -> {
+          long workedMs = (loop.cpuMicros() - cpuMicros) / 1000;
+          longestStallMs = Math.max(longestStallMs, loop.nowMs() - dueAtMs - workedMs);
+          setTimer();
+        });
+  }
+}
