@@ -2,7 +2,6 @@ package dev.allot.exec;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.allot.exec.run.RightOfWay;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
@@ -29,6 +28,7 @@ import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
 import dev.allot.exec.run.Launcher;
 import dev.allot.exec.run.MachineEnd;
+import dev.allot.exec.run.RightOfWay;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
@@ -214,7 +214,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     Attempt(Launch launch) {
       output = outputs.create(launch);
-      run = new CommandRun(launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images);
+      run =
+          new CommandRun(
+              launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images);
     }
 
     Attempt begin() {

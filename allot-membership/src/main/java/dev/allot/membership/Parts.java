@@ -1,7 +1,5 @@
 package dev.allot.membership;
 
-import dev.allot.membership.detector.DelayMeter;
-import dev.allot.membership.detector.OwnDuties;
 import dev.allot.env.Loop;
 import dev.allot.membership.consensus.Acceptor;
 import dev.allot.membership.consensus.PetitionForwarder;
@@ -10,8 +8,10 @@ import dev.allot.membership.consensus.RoomMaker;
 import dev.allot.membership.consensus.ViewRefresher;
 import dev.allot.membership.detector.CheckIns;
 import dev.allot.membership.detector.Crowding;
+import dev.allot.membership.detector.DelayMeter;
 import dev.allot.membership.detector.Heartbeats;
 import dev.allot.membership.detector.LocalHealth;
+import dev.allot.membership.detector.OwnDuties;
 import dev.allot.membership.detector.OwnLoss;
 import dev.allot.membership.detector.RemovalPolicy;
 import dev.allot.membership.detector.Sentinel;
@@ -64,7 +64,8 @@ public final class Parts {
     witnesses = new Witnesses(self);
     sluggishness = new Sluggishness(loop);
     meter = new DelayMeter(loop);
-    heartbeats = new Heartbeats(self, health, liveness, witnesses, sluggishness, meter, this::submit);
+    heartbeats =
+        new Heartbeats(self, health, liveness, witnesses, sluggishness, meter, this::submit);
     ownDuties = new OwnDuties(self, meter, sluggishness, heartbeats, this::submit);
     checkIns = new CheckIns(self, health, liveness);
     briefings = new Briefings(self);

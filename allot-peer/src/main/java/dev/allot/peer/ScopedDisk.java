@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import java.util.function.LongConsumer;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -9,10 +8,12 @@ import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The disk as one incarnation sees it: its callbacks end when the incarnation does. */
-record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer onSyncMs) implements Store, StateFile {
+record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer onSyncMs)
+    implements Store, StateFile {
   @Override
   public byte @Nullable [] get(byte[] key) {
     return store.get(key);

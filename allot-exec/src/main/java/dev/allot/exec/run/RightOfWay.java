@@ -1,10 +1,10 @@
 package dev.allot.exec.run;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Has just enough slowed runs step back at once for a new task to find a core. One start can take a

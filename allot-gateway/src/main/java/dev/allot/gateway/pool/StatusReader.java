@@ -2,7 +2,6 @@ package dev.allot.gateway.pool;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.view.Relief;
 import com.google.common.collect.Streams;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
@@ -17,6 +16,7 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.view.Member;
+import dev.allot.view.Relief;
 import dev.allot.view.ShardOverview;
 import dev.allot.view.View;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ public final class StatusReader {
                                 Streams.concat(
                                         loads.troubles().stream(),
                                         slowPeers(view),
- relievedPeers(view),
+                                        relievedPeers(view),
                                         silentPeers(view))
                                     .toList(),
                                 list.slotsOpen(),

@@ -2,7 +2,6 @@ package dev.allot.membership.consensus;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Objects;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.view.AgreedView;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A decree in words, for the log of the peer that proposed it. */

@@ -2,14 +2,12 @@ package dev.allot.membership.detector;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-import dev.allot.membership.message.MembershipMessage.Delays;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
 import dev.allot.membership.local.Expiring;
 import dev.allot.membership.local.Self;
 import dev.allot.membership.message.MembershipMessage.Beat;
+import dev.allot.membership.message.MembershipMessage.Delays;
 import dev.allot.membership.message.Petition;
 import dev.allot.membership.message.Petition.Evidence;
 import dev.allot.view.AgreedView;
@@ -19,7 +17,9 @@ import dev.allot.view.Member.State;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

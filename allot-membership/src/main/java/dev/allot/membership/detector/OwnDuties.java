@@ -90,14 +90,16 @@ public final class OwnDuties {
     }
     if (self.view().level() >= 7) {
       if (second) {
-        meter.endSecond(self.view().shards().sets().stream().anyMatch(set -> set.seated(self.id())));
+        meter.endSecond(
+            self.view().shards().sets().stream().anyMatch(set -> set.seated(self.id())));
       }
       noteProbation();
       if (second || news) {
         judge();
       }
     }
-    if ((second || news) && (wasSluggish || (self.member().resting() && measuredCause(1) != null))) {
+    if ((second || news)
+        && (wasSluggish || (self.member().resting() && measuredCause(1) != null))) {
       giveUpSeats();
     }
   }
@@ -181,7 +183,12 @@ public final class OwnDuties {
 
   private boolean exceeds(ToLongFunction<Delays> ms, double partOfMargin) {
     long[] others =
-        heartbeats.reportedDelays().mapToLong(ms).filter(each -> each != UNKNOWN).sorted().toArray();
+        heartbeats
+            .reportedDelays()
+            .mapToLong(ms)
+            .filter(each -> each != UNKNOWN)
+            .sorted()
+            .toArray();
     if (others.length < 2) {
       return false;
     }

@@ -2,8 +2,8 @@ package dev.allot.membership.detector;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.membership.message.MembershipMessage.Delays;
 import dev.allot.membership.message.MembershipMessage.Beat;
+import dev.allot.membership.message.MembershipMessage.Delays;
 import dev.allot.view.Member;
 import org.jspecify.annotations.Nullable;
 

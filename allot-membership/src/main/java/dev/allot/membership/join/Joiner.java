@@ -206,7 +206,8 @@ public final class Joiner {
         offer.witnesses().stream().filter(w -> !witnessesHeard.contains(w.id())).toList();
     lastReason = "It cannot reach " + unheard.stream().map(Member::address).toList() + ".";
     Beat ping =
-        new Beat(0, self.nowMs(), 0, 0, -1, new byte[0], Sluggishness.UNKNOWN, self.address(), null);
+        new Beat(
+            0, self.nowMs(), 0, 0, -1, new byte[0], Sluggishness.UNKNOWN, self.address(), null);
     unheard.forEach(witness -> self.send(witness.address(), witness.id(), ping));
   }
 

@@ -1,7 +1,5 @@
 package dev.allot.membership.rules;
 
-import dev.allot.view.Relief;
-import dev.allot.view.ReliefChange;
 import com.google.common.collect.Iterables;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -24,6 +22,8 @@ import dev.allot.view.PlannedStop.Kind;
 import dev.allot.view.PlannedStop.Stage;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.ProbationChange;
+import dev.allot.view.Relief;
+import dev.allot.view.ReliefChange;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Revision;
 import dev.allot.view.Roster;

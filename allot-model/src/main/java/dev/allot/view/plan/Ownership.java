@@ -37,7 +37,7 @@ final class Ownership {
     PeerId present = draft.owner();
     Comparator<Seat> order =
         Comparator.comparing((Seat seat) -> !seat.whole())
-            .thenComparing(seat -> succession.unfitnessOf(seat.id()))
+            .thenComparingInt(seat -> succession.unfitnessOf(seat.id()))
             .thenComparing(seat -> succession.relieved(seat.id()))
             .thenComparing(seat -> !draft.base().seated(seat.id()))
             .thenComparingInt(seat -> owned.count(seat.id()) - (seat.id().equals(present) ? 1 : 0))

@@ -1,10 +1,10 @@
 package dev.allot.view.plan;
 
-import dev.allot.view.Relief;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
+import dev.allot.view.Relief;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import java.util.Collection;
@@ -45,7 +45,9 @@ final class Succession {
   /** How much better it is to leave this peer without a shard. A relieved one still answers. */
   int unfitnessOf(PeerId peer) {
     Member member = trusted.get(peer);
-    return member == null || member.silent() ? 3 : member.resting() ? 2 : member.onProbation() ? 1 : 0;
+    return member == null || member.silent()
+        ? 3
+        : member.resting() ? 2 : member.onProbation() ? 1 : 0;
   }
 
   boolean relieved(PeerId peer) {
@@ -71,7 +73,9 @@ final class Succession {
         && !(severalZones && onProbationByZone.count(member.zone()) > 1);
   }
 
-  /** Whether the owner is on probation or rests, and a better replica could open the shard at once. */
+  /**
+   * Whether the owner is on probation or rests, and a better replica could open the shard at once.
+   */
   boolean shouldTakeOver(SetDraft draft) {
     int owners = unfitnessOf(draft.owner());
     List<Seat> answering =
@@ -79,7 +83,6 @@ final class Succession {
             .filter(seat -> probationOf(seat.id()) != Member.Probation.SILENT)
             .toList();
     return answering.size() >= ReplicaSet.COPIES
-        && answering.stream()
-            .anyMatch(seat -> seat.whole() && unfitnessOf(seat.id()) < owners);
+        && answering.stream().anyMatch(seat -> seat.whole() && unfitnessOf(seat.id()) < owners);
   }
 }

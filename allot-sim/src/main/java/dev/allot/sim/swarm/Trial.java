@@ -356,7 +356,9 @@ public final class Trial {
     demandRecovery(stormEpoch);
   }
 
-  /** It takes longer than a storm to be relieved, so they are slow before one, and may outlast it. */
+  /**
+   * It takes longer than a storm to be relieved, so they are slow before one, and may outlast it.
+   */
   private void weatherSlowPeers() {
     teams.setWorking(true);
     Faults.Strike strike = slowPeers.strike();

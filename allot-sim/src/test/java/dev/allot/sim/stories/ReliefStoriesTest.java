@@ -6,13 +6,10 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
@@ -24,6 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,8 +91,7 @@ class ReliefStoriesTest {
     for (int round = 0; round < 2; round++) {
       sick.machine().pause();
       stage.world.afterMs(900, sick.machine()::resume);
-      assertThat(work(2_000, () -> member().silent()))
-          .isLessThan(2_000);
+      assertThat(work(2_000, () -> member().silent())).isLessThan(2_000);
       work(40_000, () -> !member().onProbation());
       work(2_000, () -> false);
     }
@@ -153,8 +152,11 @@ class ReliefStoriesTest {
           LANES.keySet().stream()
               .map(lane -> sleep(lane, 50).toBuilder().key("k" + stage.world.nowMs()).build())
               .toList();
-      stage.pool.host(0).<List<Submission>>call(
-          (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
+      stage
+          .pool
+          .host(0)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(tasks, reply), Reply.of(_ -> {}, _ -> {}));
       stage.world.runForMs(100);
     }
     return ms;
