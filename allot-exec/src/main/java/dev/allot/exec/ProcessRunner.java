@@ -13,6 +13,9 @@ import dev.allot.exec.cell.CellPool;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.entry.EnteredCommand;
+import dev.allot.exec.health.Check;
+import dev.allot.exec.health.GpuProbe;
+import dev.allot.exec.health.HealthProgram;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.image.PeerImages;
@@ -37,7 +40,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -94,6 +99,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private volatile @Nullable Launcher launcher;
   private volatile @Nullable FileSupply files;
   private volatile @Nullable PeerImages images;
+  private volatile @Nullable Check health;
+  private volatile @Nullable Check gpus;
   private volatile boolean lacksNamespaces;
   private volatile long briefEndAtNanos = System.nanoTime() - BRIEF_NANOS;
   private @Nullable String place;
@@ -210,9 +217,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     private final RunOutput output;
     private final CommandRun run;
     private final CompletableFuture<Consumer<Exit>> listener = new CompletableFuture<>();
+    private final boolean atMostOnce;
     private boolean begun;
 
     Attempt(Launch launch) {
+      atMostOnce = launch.policy().runsAtMostOnce();
       output = outputs.create(launch);
       run =
           new CommandRun(
@@ -235,7 +244,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
             run.whenJudged(
                 background,
                 () -> {
-                  var _ = listener.thenAcceptAsync(onExit -> report(exit, onExit), reporter);
+                  var _ = listener.thenAcceptAsync(onExit -> blame(exit, onExit), reporter);
                 });
           });
       return this;
@@ -255,6 +264,22 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     @Override
     public void discard() {
       run.kill();
+    }
+
+    /** A failure is the machine's if the health check fails after it, and the task runs again. */
+    private void blame(Exit exit, Consumer<Exit> onExit) {
+      Check check = health;
+      boolean failed = exit.code() != 0 && !exit.killed() && exit.peerFault() == null;
+      var verdict = check != null && failed && !run.interrupted() ? check.again() : null;
+      if (verdict == null || atMostOnce) {
+        report(exit, onExit);
+        return;
+      }
+      run.vacate();
+      var _ =
+          verdict.thenAcceptAsync(
+              fault -> report(fault.map(why -> exit.blaming("this peer " + why)).orElse(exit), onExit),
+              background);
     }
 
     private void report(Exit exit, Consumer<Exit> onExit) {
@@ -292,6 +317,38 @@ public final class ProcessRunner implements Runner, AutoCloseable {
           List<String> refused = accounts.stream().filter(config.taskUsers()::refuses).toList();
           answer(() -> onRefused.accept(refused));
         });
+  }
+
+  public void useHealthCheck(Path program) {
+    health = new Check(new HealthProgram(program, Check.TIME_LIMIT), log);
+  }
+
+  /** Accounts have groups of their own, so where tasks may run as those, one cannot speak for all. */
+  public void checkGpus(List<String> names, List<Path> deviceFiles) {
+    if (!deviceFiles.isEmpty() && config.taskUsers().areAlike()) {
+      gpus = new Check(new GpuProbe(this, names, deviceFiles), log);
+    }
+  }
+
+  @Override
+  public boolean fit() {
+    return hasAnswered(health) && hasAnswered(gpus) && healthFault() == null;
+  }
+
+  private static boolean hasAnswered(@Nullable Check check) {
+    return check == null || check.answered();
+  }
+
+  @Override
+  public @Nullable String healthFault() {
+    Check check = health;
+    return check == null ? null : check.fault();
+  }
+
+  @Override
+  public @Nullable String gpuFault() {
+    Check check = gpus;
+    return check == null ? null : check.fault();
   }
 
   public void useFileStore(FileSupply supply) {
@@ -452,6 +509,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    Stream.of(health, gpus).filter(Objects::nonNull).forEach(Check::close);
     timer.shutdownNow();
     hidden.close();
     outputs.close();

@@ -57,6 +57,17 @@ public interface Runner {
    */
   void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused);
 
+  /** False until this machine's own checks have first answered, and while its health check fails. */
+  default boolean fit() {
+    return healthFault() == null;
+  }
+
+  /** What the operator's health check has against this machine, if anything. */
+  @Nullable String healthFault();
+
+  /** Why a task could not use this peer's GPUs, if it could not. */
+  @Nullable String gpuFault();
+
   /** Whether tasks that send or collect files can start here now. */
   default boolean reachesFileStore() {
     return true;
@@ -123,7 +134,7 @@ public interface Runner {
       boolean imagePinned,
       List<String> after,
       int attemptsSkipped) {
-    private static final String GPU = "gpu";
+    public static final String GPU = "gpu";
 
     /** At full speed. */
     public static Launch of(
@@ -261,6 +272,11 @@ public interface Runner {
     /** The end of a run that had no process to measure. */
     public static Exit of(int code, String output) {
       return new Exit(code, output, "", null, 0, 0, null, true, false, 0, 0, 0);
+    }
+
+    /** The same end, with the blame on the peer. */
+    public Exit blaming(String fault) {
+      return new Exit(code, output, errors, reason, cpuMs, peakMemoryMb, fault, mayHaveRun, killed, keptFromCpuMs, heldUpMicros, endedAgoMicros);
     }
 
     public static Exit ofPeerFault(String fault, boolean mayHaveRun) {

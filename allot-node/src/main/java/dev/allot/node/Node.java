@@ -2,6 +2,8 @@ package dev.allot.node;
 
 import dev.allot.env.Environment;
 import dev.allot.env.PeerConfig;
+import dev.allot.env.Runner;
+import dev.allot.exec.isolation.Gpus;
 import dev.allot.exec.ProcessRunner;
 import dev.allot.exec.image.PeerImages;
 import dev.allot.filestore.NoFileStore;
@@ -144,6 +146,13 @@ public final class Node implements AutoCloseable {
     expectEnd = runner::expectEnd;
     runner.useImages(
         own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), log)));
+    if (config.healthCheck() != null) {
+      runner.useHealthCheck(config.healthCheck());
+    }
+    List<String> gpus = config.devices().get(Runner.Launch.GPU);
+    if (gpus != null) {
+      runner.checkGpus(gpus, Gpus.filesOf(gpus));
+    }
     ProcessTrace trace = own(new ProcessTrace(loop, log, config.recordRuns()));
     // The protocol stops before anything that it uses is closed.
     own(loop::stopActions);

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param hide what tasks must not read, besides the key and the data folder
  * @param isolate false if the operator opts out of isolating tasks
  * @param taskUsers the accounts that tasks run under if the peer is root
+ * @param healthCheck a program that fails while the machine is unfit for tasks
  * @param recordRuns a file to which every run's start and end is appended, for benchmarks
  * @param files null if the pool has no file store
  */
@@ -62,6 +63,7 @@ public record NodeConfig(
     boolean isolate,
     TaskUsers taskUsers,
     TaskLimits taskLimits,
+    @Nullable Path healthCheck,
     @Nullable Path recordRuns,
     PeerFiles.@Nullable Config files,
     PeerImages.Config images) {

@@ -73,6 +73,7 @@ class HttpEndpointTest {
         TaskLimits.DEFAULT,
         null,
         null,
+        null,
         PeerImages.Config.DEFAULT);
   }
 

@@ -85,6 +85,7 @@ class NodeTest {
         TaskLimits.DEFAULT,
         null,
         null,
+        null,
         PeerImages.Config.DEFAULT);
   }
 

@@ -2,18 +2,22 @@ package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.env.Runner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** A peer's devices, each of which is with one task at a time. */
 final class Devices {
   private final Map<String, List<String>> free = new TreeMap<>();
   private final Map<Tenant, Map<String, List<String>>> held = new HashMap<>();
+  private final BooleanSupplier gpusWork;
 
-  Devices(Map<String, List<String>> namesByKind) {
+  Devices(Map<String, List<String>> namesByKind, BooleanSupplier gpusWork) {
+    this.gpusWork = gpusWork;
     namesByKind.forEach((kind, names) -> free.put(kind, new ArrayList<>(names)));
   }
 
@@ -24,6 +28,9 @@ final class Devices {
     }
     Map<String, Integer> counts = new TreeMap<>();
     free.forEach((kind, names) -> counts.put(kind, names.size() - kept.getOrDefault(kind, 0)));
+    if (!gpusWork.getAsBoolean()) {
+      counts.replace(Runner.Launch.GPU, 0);
+    }
     return counts;
   }
 

@@ -1,13 +1,14 @@
 package dev.allot.worker;
 
 import dev.allot.env.Context;
+import dev.allot.env.Runner;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets aside a peer that cannot launch commands, which would otherwise swallow the whole backlog.
+ * Sets aside a peer that cannot launch commands, fails its health check or is suspected of {@link Sickness}. It would otherwise swallow the whole backlog.
  */
 final class LaunchHealth {
   private static final long FIRST_SET_ASIDE_MS = 1_000;
@@ -19,19 +20,25 @@ final class LaunchHealth {
           + " from a container whose /sys/fs/cgroup is writable";
 
   private final Context context;
-  private final boolean canSlow;
+  private final Runner runner;
+  private final Sickness sickness;
   private boolean ranCommands;
   private boolean anyCommandRan;
   private @Nullable String reason;
   private long setAsideForMs;
   private long setAsideUntilMs = Long.MIN_VALUE;
 
-  LaunchHealth(Context context, boolean canSlow) {
+  LaunchHealth(Context context, Runner runner, Sickness sickness) {
     this.context = context;
-    this.canSlow = canSlow;
+    this.runner = runner;
+    this.sickness = sickness;
   }
 
   boolean setAside() {
+    return pausesLaunches() || !runner.fit() || !sickness.open();
+  }
+
+  private boolean pausesLaunches() {
     return context.loop().nowMs() < setAsideUntilMs;
   }
 
@@ -42,10 +49,19 @@ final class LaunchHealth {
 
   /** Null if there is nothing that an operator should know. */
   @Nullable String trouble() {
+    if (runner.healthFault() != null) {
+      return runner.healthFault();
+    }
     if (setAsideForMs > 0) {
       return "cannot start commands: " + reason;
     }
-    return canSlow || !ranCommands ? null : NO_CGROUP;
+    if (sickness.trouble() != null) {
+      return sickness.trouble();
+    }
+    if (runner.gpuFault() != null) {
+      return runner.gpuFault();
+    }
+    return runner.canSlow() || !ranCommands ? null : NO_CGROUP;
   }
 
   void launched(ProcessSpec process) {
@@ -61,7 +77,7 @@ final class LaunchHealth {
     if (outcome.kind() == Outcome.Kind.RAN) {
       anyCommandRan |= !process.isSleep();
       setAsideForMs = process.isSleep() ? setAsideForMs : 0;
-    } else if (!sound && !setAside()) {
+    } else if (!sound && !pausesLaunches() && runner.healthFault() == null) {
       reason = outcome.reason();
       setAsideForMs = Math.clamp(2 * setAsideForMs, FIRST_SET_ASIDE_MS, MAX_SET_ASIDE_MS);
       setAsideUntilMs = context.loop().nowMs() + setAsideForMs;

@@ -60,6 +60,7 @@ public final class Worker {
   private final Offers offers;
   private final Reservations reservations;
   private final LaunchHealth health;
+  private final Sickness sickness;
   private final Interruptions interruptions;
   private final FailingJobs failures = new FailingJobs();
 
@@ -84,14 +85,15 @@ public final class Worker {
     lease = new Lease(context.loop(), runner, inTouchForMs);
     this.accounts = accounts;
     slots = config.slots();
-    devices = new Devices(config.devices());
+    devices = new Devices(config.devices(), () -> runner.gpuFault() == null);
     LongSupplier memoryMb = () -> runner.memoryMb() - runner.lostMemoryMb();
     room = new PeerRoom(context.loop(), slots, memoryMb, devices);
     links = new ShardLinks(context.loop(), router, this::offerWithReport);
     held = new HeldTasks(context.loop(), this::giveBack);
     preparations = new Preparations(context, runner, slots);
     reservations = new Reservations(context.loop(), links, slots, this::giveBack);
-    health = new LaunchHealth(context, runner.canSlow());
+    sickness = new Sickness(context, task -> Teams.of(task.spec(), router.view().poolConfig()));
+    health = new LaunchHealth(context, runner, sickness);
     interruptions =
         new Interruptions(
             context.loop(),
@@ -202,7 +204,7 @@ public final class Worker {
 
   public void receive(PeerId decider, WorkerMessage.AskPrice ask) {
     Member self = router.view().member(context.self());
-    if (self != null && takesWork()) {
+    if (self != null && takesWork() && !sickness.refuses(ask.bid().lane())) {
       OwnerMessage.Price price =
           room.price(ask.round(), new Prospect(ask.bid(), self), held.slots() + offers.openSlots());
       if (price.obstacle() != null) {
@@ -315,6 +317,7 @@ public final class Worker {
                   ? "out of touch with the pool: tasks are frozen"
                   : "back in touch: tasks go on");
     }
+    sickness.review();
     preparations.discardOverdue();
     held.giveBackOverdue();
     reservations.giveBackOverdue();
@@ -422,7 +425,7 @@ public final class Worker {
       return;
     }
     offers.taken(assignment.offer(), assignment.slots());
-    if (!link.advanceTo(assignment.claim()) || !takesWork() || !accounts.allow(assignment)) {
+    if (!link.advanceTo(assignment.claim()) || !takesWork() || !accounts.allow(assignment) || !sickness.admits(assignment)) {
       links.giveBack(link, assignment.task(), assignment.claim(), null);
       return;
     }
@@ -503,6 +506,10 @@ public final class Worker {
   }
 
   private void start(Execution execution) {
+    if (!sickness.admits(execution.assignment)) {
+      giveBack(execution);
+      return;
+    }
     guarded(
         links.to(execution.shard),
         execution.assignment,
@@ -512,6 +519,7 @@ public final class Worker {
                 preparations.take(execution.shard, execution.assignment),
                 lease));
     if (execution.started()) {
+      sickness.starts(execution);
       execution.run().whenVacated(() -> vacated(execution));
     }
   }
@@ -560,6 +568,7 @@ public final class Worker {
 
   private void ended(Execution execution, Outcome bare) {
     Outcome outcome = router.view().level() >= 7 ? execution.run().withLongOutput(bare) : bare;
+    sickness.ended(execution, outcome);
     if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
       room.succeeded(execution, outcome.peakMemoryMb());
     }

@@ -404,6 +404,6 @@ class PeerRoomTest {
   }
 
   private static Devices devices() {
-    return new Devices(Map.of("gpu", List.of("0", "1")));
+    return new Devices(Map.of("gpu", List.of("0", "1")), () -> true);
   }
 }

@@ -40,6 +40,12 @@ public final class Commands {
   /** Why a task that takes a job's files is declined, if it is. */
   public @Nullable String inputsLacking;
 
+  /** What the machine's health check has against it, if anything. */
+  public @Nullable String healthFault;
+
+  /** Why tasks cannot use its GPUs, if they cannot. */
+  public @Nullable String gpuFault;
+
   private static final long DEFAULT_MEMORY_MB = 4096;
   private static final long DEFAULT_USE_MB = 100;
 

@@ -191,6 +191,16 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
+  public @Nullable String healthFault() {
+    return commands.healthFault;
+  }
+
+  @Override
+  public @Nullable String gpuFault() {
+    return commands.gpuFault;
+  }
+
+  @Override
   public boolean reachesFileStore() {
     return !commands.storeAway;
   }

@@ -129,6 +129,11 @@ public final class TaskUsers {
     return "this host has no account named " + name;
   }
 
+  /** Whether all tasks have the same groups, so that what one may open, any may. */
+  public boolean areAlike() {
+    return !TaskUser.PEER_IS_ROOT || (subtrees().isEmpty() && allowed.isEmpty() && owner == null);
+  }
+
   /** The lanes and groups that the operator named. */
   public Set<String> subtrees() {
     return Set.copyOf(bySubtree.keySet().stream().filter(lane -> !lane.equals(ALL_LANES)).toList());

@@ -45,6 +45,25 @@ public final class Gpus {
     return minors.size() < all.size() ? minors : Set.of();
   }
 
+  /** The device files that a task with these GPUs must open, as far as they are known. */
+  public static List<Path> filesOf(List<String> names) {
+    List<Gpu> all = usable();
+    List<Path> files = new ArrayList<>();
+    for (String name : names) {
+      Gpu gpu = find(name, all);
+      if (gpu != null || all.isEmpty()) {
+        files.add(Path.of("/dev/nvidia" + (gpu == null ? name : gpu.minor())));
+      }
+    }
+    Path control = Path.of("/dev/nvidiactl");
+    // A host with NVIDIA's cards may have AMD's graphics too, which no task uses.
+    files.addAll(
+        Files.exists(control)
+            ? List.of(control, Path.of("/dev/nvidia-uvm"))
+            : List.of(Path.of("/dev/kfd")));
+    return files.stream().filter(Files::exists).toList();
+  }
+
   private static @Nullable Gpu find(String name, List<Gpu> all) {
     Integer index = Ints.tryParse(name);
     if (index == null) {

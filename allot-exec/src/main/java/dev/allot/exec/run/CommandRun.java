@@ -548,14 +548,21 @@ public final class CommandRun implements Runner.Run {
       next.run();
       return;
     }
-    times.vacate();
-    vacated.complete(null);
+    vacate();
     CompletableFuture.delayedExecutor(MachineEnd.WARY_MS, TimeUnit.MILLISECONDS, background)
         .execute(
             () -> {
               interrupted = struck.getAsBoolean();
               next.run();
             });
+  }
+
+  /** Gives up its room, though its report is still to come. */
+  public void vacate() {
+    if (!vacated.isDone()) {
+      times.vacate();
+      vacated.complete(null);
+    }
   }
 
   /** Null if the task needs something that only its own launch can give, or must give it back. */

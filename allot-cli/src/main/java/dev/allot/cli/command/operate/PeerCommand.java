@@ -177,6 +177,12 @@ public class PeerCommand extends Subcommand {
       description = "A task's processes and threads for each slot. Default: up to 4096.")
   @Nullable Integer slotProcesses;
 
+  @Option(
+      names = "--health-check",
+      paramLabel = "PROGRAM",
+      description = "The path of a program. While it fails or hangs, the peer takes no task.")
+  @Nullable Path healthCheck;
+
   @Mixin final FileStoreOptions fileStore = new FileStoreOptions();
 
   @Mixin final ImageOptions images = new ImageOptions();
@@ -224,6 +230,9 @@ public class PeerCommand extends Subcommand {
     if (recordRuns != null && !Files.isDirectory(recordRuns.toAbsolutePath().resolveSibling("."))) {
       throw usage("--record-runs: there is no folder for " + recordRuns);
     }
+    if (healthCheck != null && !(Files.isRegularFile(healthCheck) && Files.isExecutable(healthCheck))) {
+      throw usage("--health-check: " + healthCheck + " is not the path of a program that can run");
+    }
     return new NodeConfig(
         key,
         data,
@@ -244,6 +253,7 @@ public class PeerCommand extends Subcommand {
         !noIsolation,
         TaskUsers.parse(taskUsers, allowedAccounts, ownerHome),
         new TaskLimits(taskMemoryMb, slotScratchMb, slotProcesses),
+        healthCheck,
         recordRuns,
         fileStore.config(),
         images.config());

@@ -1,0 +1,168 @@
+package dev.allot.worker;
+
+import dev.allot.api.Task;
+import dev.allot.env.Context;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Suspects a worker on which the commands of several teams fail, and none works. As its slots are
+ * always free, it would swallow the backlog. See journal/sick-workers.md.
+ *
+ * <p>A suspect takes commands only as {@link Trials}. It is cleared by a witness: a command that
+ * began after the first failure, and that succeeds or outlives the failures.
+ */
+final class Sickness {
+  private static final int FAILURES = 6;
+  private static final int TEAMS = 3;
+
+  /** A command that fails later than this has had the use of the machine. */
+  private static final long QUICK_MS = 30_000;
+
+  /** A witness has run for twice as long as any of the failures, and this much more. */
+  private static final long MARGIN_MS = 1_000;
+
+  /** A sound worker is mostly cleared within this time, and should raise no alert. */
+  private static final long NAMED_AFTER_MS = 2_000;
+
+  private static final long FORGOTTEN_AFTER_MS = 600_000;
+  private static final int MAX_EXCUSED = 10_000;
+
+  private static final String TROUBLE =
+      "fails every command, of several teams, so it is given only a few as trials. Look at those"
+          + " tasks' output, and at the machine's mounts and programs";
+
+  private final Context context;
+  private final Function<Assignment, String> teamOf;
+
+  /** The running commands that may yet be witnesses. */
+  private final Set<Execution> candidates = new HashSet<>();
+
+  /** Lanes whose failures proved to be their own. They count again once they succeed here. */
+  private final LinkedHashSet<Long> excused = new LinkedHashSet<>();
+
+  private final Map<String, Integer> failuresByTeam = new HashMap<>();
+  private final Set<Long> failedLanes = new HashSet<>();
+  private int failures;
+  private long longestMs;
+  private long failedAtMs;
+  private boolean everWorked;
+  private @Nullable Trials trials;
+
+  Sickness(Context context, Function<Assignment, String> teamOf) {
+    this.context = context;
+    this.teamOf = teamOf;
+  }
+
+  /** Whether it may start some command now. */
+  boolean open() {
+    return trials == null ? !awaitsFirstWitness() : trials.open();
+  }
+
+  boolean admits(Assignment task) {
+    return task.spec().process().isSleep()
+        || (trials == null
+            ? !awaitsFirstWitness()
+            : trials.admit(task.team().lane(), teamOf.apply(task)));
+  }
+
+  /** Whether it would give back a command of this lane, as far as it knows. */
+  boolean refuses(int lane) {
+    return trials != null && trials.refuse(lane);
+  }
+
+  /** A new worker starts no more commands than it takes to suspect it, or all its slots fail. */
+  private boolean awaitsFirstWitness() {
+    if (everWorked || failures + candidates.size() < FAILURES) {
+      return false;
+    }
+    Stream<String> running = candidates.stream().map(each -> teamOf.apply(each.assignment));
+    return Teams.count(Stream.concat(failuresByTeam.keySet().stream(), running)) >= TEAMS;
+  }
+
+  void starts(Execution execution) {
+    if (execution.assignment.spec().process().isSleep()) {
+      return;
+    }
+    if (failures > 0 || !everWorked) {
+      candidates.add(execution);
+    }
+    if (trials != null) {
+      trials.begin(teamOf.apply(execution.assignment));
+    }
+  }
+
+  void ended(Execution execution, Outcome outcome) {
+    boolean candidate = candidates.remove(execution);
+    Assignment task = execution.assignment;
+    if (outcome.kind() != Outcome.Kind.RAN || task.spec().process().isSleep()) {
+      return;
+    }
+    long lengthMs = outcome.meteredMs() / execution.slots();
+    if (outcome.ending() == Task.State.SUCCEEDED) {
+      if (candidate) {
+        clear();
+      }
+      excused.remove(task.team().serial());
+    } else if (outcome.cause() == null
+        && lengthMs <= QUICK_MS
+        && !excused.contains(task.team().serial())) {
+      failed(task, lengthMs);
+    }
+  }
+
+  private void failed(Assignment task, long lengthMs) {
+    failures++;
+    failuresByTeam.merge(teamOf.apply(task), 1, Integer::sum);
+    failedLanes.add(task.team().serial());
+    longestMs = Math.max(longestMs, lengthMs);
+    failedAtMs = context.loop().nowMs();
+    if (trials == null
+        && failures >= FAILURES
+        && Teams.count(failuresByTeam.keySet().stream()) >= TEAMS) {
+      trials = new Trials(context.loop(), failuresByTeam);
+      context.trace().log(TROUBLE);
+    }
+  }
+
+  void review() {
+    if (candidates.stream().anyMatch(each -> each.doneMs() > 2 * longestMs + MARGIN_MS)) {
+      clear();
+    } else if (failures > 0 && context.loop().nowMs() - failedAtMs > FORGOTTEN_AFTER_MS) {
+      forget();
+    }
+  }
+
+  private void clear() {
+    if (trials != null) {
+      context.trace().log("a command works here, so this peer takes tasks as before");
+      excused.addAll(failedLanes);
+      while (excused.size() > MAX_EXCUSED) {
+        excused.removeFirst();
+      }
+    }
+    everWorked = true;
+    forget();
+  }
+
+  private void forget() {
+    candidates.clear();
+    failuresByTeam.clear();
+    failedLanes.clear();
+    failures = 0;
+    longestMs = 0;
+    trials = null;
+  }
+
+  @Nullable String trouble() {
+    return trials != null && trials.forMs() >= NAMED_AFTER_MS ? TROUBLE : null;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Lanes;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.testkit.Commands;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Jobs of one task each, on seven workers, and failures that are a machine's or a team's. */
+class SickWorkerStoriesTest {
+  private static final int TEAMS = 60;
+  private static final int SLOTS = 16;
+
+  private final Stage stage = new Stage(8, lanes(), peers(3, 0), peers(7, SLOTS));
+  private int jobs;
+
+  private static Map<String, Lanes.Node> lanes() {
+    Map<String, Lanes.Node> lanes = new TreeMap<>();
+    IntStream.range(0, TEAMS).forEach(team -> lanes.put("t" + team, lane(1)));
+    return lanes;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6, 9})
+  void aNewSickWorkerFailsFewTasksAndIsNamed(int sick) {
+    host(sick).setFailing(true);
+    List<String> ids = send(600, 0, TEAMS, "sleep", "3");
+    stage.world.runForMs(25_000);
+
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 15L);
+    assertThat(stage.states(ids)).containsOnly(Task.State.FAILED, Task.State.SUCCEEDED);
+    assertThat(troubles()).map(PoolStatus.Trouble::host).containsOnly(nameOf(sick));
+  }
+
+  @Test
+  void aWorkerThatFallsSickUnderLoadFailsFewTasksAndReturnsOnceMended() {
+    List<String> ids = send(2_000, 0, TEAMS, "sleep", "3");
+    stage.world.runForMs(5_000);
+    host(9).setFailing(true);
+    stage.world.runForMs(20_000);
+    assertThat(troubles()).map(PoolStatus.Trouble::host).containsOnly(nameOf(9));
+
+    host(9).setFailing(false);
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.slotsUsed(3_000, _ -> true)).isGreaterThan(6.8 * SLOTS);
+    assertThat(troubles()).isEmpty();
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, SLOTS + 15L);
+  }
+
+  @Test
+  void aWideTaskPassesOverASickWorkerThatHasTheOnlyFreeSlots() {
+    host(9).setFailing(true);
+    send(300, 0, 3, "sleep", "3");
+    stage.world.runForMs(3_000);
+    TaskRequest wide = TaskRequest.builder("t0").command(List.of("sleep", "1")).slots(8).build();
+    List<String> ids = stage.submit(1, wide.toBuilder().retries(3).build());
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5})
+  void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams) {
+    send(3_000, 0, failingTeams, "false");
+    stage.world.runForMs(5_000);
+
+    send(500, TEAMS - 1, 1, "sleep", "600");
+    stage.world.runForMs(8_000);
+
+    assertThat(stage.slotsUsed(1_000, "t59")).isGreaterThan(6.8 * SLOTS);
+    assertThat(troubles()).isEmpty();
+  }
+
+  @Test
+  void aFaultOfTheWholePoolSparesTheBacklogAndStopsNothingForGood() {
+    IntStream.range(3, 10).forEach(index -> host(index).setFailing(true));
+    List<String> ids = send(1_000, 0, TEAMS, "sleep", "600");
+    stage.world.runForMs(300_000);
+    assertThat(troubles()).hasSize(7);
+
+    IntStream.range(3, 10).forEach(index -> host(index).setFailing(false));
+    stage.world.runForMs(70_000);
+
+    assertThat(stage.slotsUsed(1_000, _ -> true)).isGreaterThan(6.8 * SLOTS);
+    assertThat(troubles()).isEmpty();
+    assertThat(count(ids, Task.State.FAILED)).isLessThan(200);
+  }
+
+  @Test
+  void newSoundWorkersAreFullWithinTwoSeconds() {
+    send(600, 0, TEAMS, "sleep", "600");
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.running()).hasSizeGreaterThanOrEqualTo(7 * SLOTS);
+  }
+
+  @Test
+  void aWorkerTakesNothingWhileItsHealthCheckFails() {
+    host(9).healthFault = "fails its health check: /data is not mounted";
+    send(600, 0, 1, "sleep", "600");
+    stage.world.runForMs(5_000);
+    assertThat(stage.runs(run -> run.machine().commands().equals(host(9)))).isEmpty();
+    assertThat(troubles()).map(PoolStatus.Trouble::what).containsExactly(host(9).healthFault);
+
+    host(9).healthFault = null;
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.running()).hasSize(7 * SLOTS);
+    assertThat(troubles()).isEmpty();
+  }
+
+  private List<String> send(int count, int firstTeam, int teams, String... command) {
+    List<TaskRequest> tasks = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      String job = "j" + jobs++;
+      String lane = "t" + (firstTeam + i % teams);
+      tasks.add(TaskRequest.builder(lane).job(job).key(job).command(List.of(command)).build());
+    }
+    return stage.submit(tasks);
+  }
+
+  private Commands host(int index) {
+    return stage.pool.host(index).machine().commands();
+  }
+
+  private String nameOf(int index) {
+    return stage.pool.host(index).machine().address().host();
+  }
+
+  private List<PoolStatus.Trouble> troubles() {
+    return stage.<PoolStatus>call((api, reply) -> api.status(reply)).troubles();
+  }
+
+  private long count(List<String> ids, Task.State state) {
+    return stage.states(ids).stream().filter(state::equals).count();
+  }
+}
