@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import dev.allot.api.Since;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param slowable the tasks that could be slowed, by lane
  * @param crowding in a price, the weight that would give full speed once the task has started
  * @param reserved null unless it keeps what comes free for a wide task
+ * @param refusedLanes those whose tasks it would give back, as it is suspected of being sick
  */
 public record Occupancy(
-    float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
+    float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved, @Since(7) @Nullable List<Integer> refusedLanes) {
+  public Occupancy(float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
+    this(idleSlots, slowable, crowding, reserved, null);
+  }
+
   /**
    * One lane's tasks that could be slowed.
    *
@@ -75,11 +81,15 @@ public record Occupancy(
                 reserved.clearsInMs,
                 reserved.spareMb - memoryMb,
                 reserved.spareSlots - (memoryMb > 0 ? slots : 0),
-                reserved.backfills));
+                reserved.backfills),
+ refusedLanes);
   }
 
-  /** Whether no reservation keeps such a task out. */
+  /** Whether no refusal or reservation keeps such a task out. */
   public boolean admits(Bid bid, Member peer) {
+    if (refusedLanes != null && refusedLanes.contains(bid.lane())) {
+      return false;
+    }
     return reserved == null
         || reserved.admits(bid, bid.shape().limitMb(peer.memoryMb(), peer.slots()));
   }

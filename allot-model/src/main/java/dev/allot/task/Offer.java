@@ -2,6 +2,7 @@ package dev.allot.task;
 
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,14 @@ public record Offer(
       long idleMs,
       @Nullable Bid waiter,
       Occupancy occupancy) {
+    public Terms refusing(List<Integer> lanes) {
+      if (lanes.isEmpty()) {
+        return this;
+      }
+      var refusing = new Occupancy(occupancy.idleSlots(), occupancy.slowable(), occupancy.crowding(), occupancy.reserved(), lanes);
+      return new Terms(freedBy, keptSlots, peakMb, idleMs, waiter, refusing);
+    }
+
     Terms less(int slots, long memoryMb) {
       return new Terms(freedBy, keptSlots, peakMb, idleMs, waiter, occupancy.less(slots, memoryMb));
     }

@@ -5,6 +5,7 @@ import dev.allot.env.Runner;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,10 @@ final class LaunchHealth {
 
   boolean setAside() {
     return pausesLaunches() || !runner.fit() || !sickness.open();
+  }
+
+  List<Integer> refusedLanes() {
+    return sickness.refusedLanes();
   }
 
   private boolean pausesLaunches() {

@@ -178,7 +178,7 @@ final class Offers {
         room.guaranteedRoom() + ahead,
         room.freeDevices(),
         0,
-        room.terms(ended));
+        room.terms(ended).refusing(health.refusedLanes()));
   }
 
   private int unoffered() {

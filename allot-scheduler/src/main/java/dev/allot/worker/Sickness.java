@@ -9,7 +9,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.List;
+import dev.allot.routing.Router;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,8 @@ final class Sickness {
           + " tasks' output, and at the machine's mounts and programs";
 
   private final Context context;
-  private final Function<Assignment, String> teamOf;
+  private final Router router;
+  private final Runnable offerAgain;
 
   /** The running commands that may yet be witnesses. */
   private final Set<Execution> candidates = new HashSet<>();
@@ -57,9 +59,10 @@ final class Sickness {
   private boolean everWorked;
   private @Nullable Trials trials;
 
-  Sickness(Context context, Function<Assignment, String> teamOf) {
+  Sickness(Context context, Router router, Runnable offerAgain) {
     this.context = context;
-    this.teamOf = teamOf;
+    this.router = router;
+    this.offerAgain = offerAgain;
   }
 
   /** Whether it may start some command now. */
@@ -68,10 +71,22 @@ final class Sickness {
   }
 
   boolean admits(Assignment task) {
-    return task.spec().process().isSleep()
-        || (trials == null
-            ? !awaitsFirstWitness()
-            : trials.admit(task.team().lane(), teamOf.apply(task)));
+    if (task.spec().process().isSleep()) {
+      return true;
+    }
+    if (trials == null) {
+      return !awaitsFirstWitness();
+    }
+    String team = teamOf(task);
+    if (trials.learn(task.team().lane(), team)) {
+      offerAgain.run();
+    }
+    return trials.isDue(team);
+  }
+
+  /** Its offers name them, or lanes whose tasks fail at once would win every one. */
+  List<Integer> refusedLanes() {
+    return trials == null ? List.of() : trials.refusedLanes();
   }
 
   /** Whether it would give back a command of this lane, as far as it knows. */
@@ -81,10 +96,10 @@ final class Sickness {
 
   /** A new worker starts no more commands than it takes to suspect it, or all its slots fail. */
   private boolean awaitsFirstWitness() {
-    if (everWorked || failures + candidates.size() < FAILURES) {
+    if (everWorked || candidates.isEmpty() || failures + candidates.size() < FAILURES) {
       return false;
     }
-    Stream<String> running = candidates.stream().map(each -> teamOf.apply(each.assignment));
+    Stream<String> running = candidates.stream().map(each -> teamOf(each.assignment));
     return Teams.count(Stream.concat(failuresByTeam.keySet().stream(), running)) >= TEAMS;
   }
 
@@ -96,7 +111,7 @@ final class Sickness {
       candidates.add(execution);
     }
     if (trials != null) {
-      trials.begin(teamOf.apply(execution.assignment));
+      trials.begin(teamOf(execution.assignment));
     }
   }
 
@@ -121,11 +136,12 @@ final class Sickness {
 
   private void failed(Assignment task, long lengthMs) {
     failures++;
-    failuresByTeam.merge(teamOf.apply(task), 1, Integer::sum);
+    failuresByTeam.merge(teamOf(task), 1, Integer::sum);
     failedLanes.add(task.team().serial());
     longestMs = Math.max(longestMs, lengthMs);
     failedAtMs = context.loop().nowMs();
     if (trials == null
+        && router.view().level() >= 7
         && failures >= FAILURES
         && Teams.count(failuresByTeam.keySet().stream()) >= TEAMS) {
       trials = new Trials(context.loop(), failuresByTeam);
@@ -160,6 +176,10 @@ final class Sickness {
     failures = 0;
     longestMs = 0;
     trials = null;
+  }
+
+  private String teamOf(Assignment task) {
+    return Teams.of(task.spec(), router.view().poolConfig());
   }
 
   @Nullable String trouble() {

@@ -1,7 +1,8 @@
 package dev.allot.worker;
 
 import dev.allot.env.Loop;
-import java.util.HashMap;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.Map;
 
 /**
@@ -24,7 +25,7 @@ final class Trials {
   private final Loop loop;
   private final long sinceMs;
   private final Map<String, Integer> failuresByTeam;
-  private final Map<Integer, String> teamsByLane = new HashMap<>();
+  private final Map<Integer, String> teamsByLane = new TreeMap<>();
   private final Turn ofFailing;
   private final Turn ofOthers;
 
@@ -54,9 +55,13 @@ final class Trials {
     return loop.nowMs() >= Math.min(ofOthers.dueAtMs, ofFailing.dueAtMs);
   }
 
-  boolean admit(int lane, String team) {
-    teamsByLane.put(lane, team);
-    return isDue(team);
+  /** Answers whether the lane is new to it. */
+  boolean learn(int lane, String team) {
+    return teamsByLane.put(lane, team) == null;
+  }
+
+  List<Integer> refusedLanes() {
+    return teamsByLane.keySet().stream().filter(this::refuse).toList();
   }
 
   /** A bid names no team, so a lane stands for that of its last task here. */
@@ -71,7 +76,7 @@ final class Trials {
     turn.pauseMs = Math.min(2 * turn.pauseMs, MAX_PAUSE_MS);
   }
 
-  private boolean isDue(String team) {
+  boolean isDue(String team) {
     int own = failuresOf(team);
     if (own < REPEATED) {
       return loop.nowMs() >= ofOthers.dueAtMs;

@@ -92,7 +92,7 @@ public final class Worker {
     held = new HeldTasks(context.loop(), this::giveBack);
     preparations = new Preparations(context, runner, slots);
     reservations = new Reservations(context.loop(), links, slots, this::giveBack);
-    sickness = new Sickness(context, task -> Teams.of(task.spec(), router.view().poolConfig()));
+    sickness = new Sickness(context, router, this::offerSoon);
     health = new LaunchHealth(context, runner, sickness);
     interruptions =
         new Interruptions(
@@ -618,6 +618,10 @@ public final class Worker {
     link.freed = 0;
     link.freedBy = null;
     return ended == null ? null : offers.withReport(link.shard, freed, ended);
+  }
+
+  private void offerSoon() {
+    offers.settleSoon();
   }
 
   private boolean takesWork() {

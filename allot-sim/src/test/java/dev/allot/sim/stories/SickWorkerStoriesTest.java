@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
+import dev.allot.api.Token;
+import dev.allot.api.Sender;
+import dev.allot.gateway.PoolApi;
+import dev.allot.workload.format.Workload;
+
 import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Commands;
 import java.util.ArrayList;
@@ -14,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs of one task each, on seven workers, and failures that are a machine's or a team's. */
+@Tag("sweep")
 class SickWorkerStoriesTest {
   private static final int TEAMS = 60;
   private static final int SLOTS = 16;
@@ -73,7 +80,7 @@ class SickWorkerStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 5})
+  @ValueSource(ints = {1, 2, 3, 5, 8})
   void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams) {
     send(3_000, 0, failingTeams, "false");
     stage.world.runForMs(5_000);
@@ -83,6 +90,67 @@ class SickWorkerStoriesTest {
 
     assertThat(stage.slotsUsed(1_000, "t59")).isGreaterThan(6.8 * SLOTS);
     assertThat(troubles()).isEmpty();
+  }
+
+  @Test
+  void oneTeamOfManyLanesAndTokensIsNotTakenForASickMachine() {
+    Map<String, Lanes.Node> people = new TreeMap<>();
+    IntStream.range(0, 8).forEach(person -> people.put("p" + person, lane(1)));
+    stage.forceLanes(Map.of("org", Lanes.Node.group(1, Map.of("team", Lanes.Node.group(1, people)))));
+    List<String> ids = new ArrayList<>();
+    List<TaskRequest> tasks = new ArrayList<>();
+    for (String person : people.keySet()) {
+      stage.addToken(new Token(person, "org/team", null, null, null, null));
+      for (int i = 0; i < 100; i++) {
+        tasks.add(TaskRequest.command("org/team/" + person, person + i, List.of("false")));
+      }
+      ids.addAll(stage.submit(tasks, new Sender(person, null)));
+      tasks.clear();
+    }
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.FAILED);
+    assertThat(troubles()).isEmpty();
+  }
+
+  @Test
+  void teamsUnderOneBranchAreToldApartByTheirTokens() {
+    Map<String, Lanes.Node> teams = Map.of("a", lane(1), "b", lane(1), "c", lane(1));
+    stage.forceLanes(Map.of("org", Lanes.Node.group(1, teams)));
+    host(9).setFailing(true);
+    for (String team : new TreeMap<>(teams).keySet()) {
+      stage.addToken(new Token(team, "org/" + team, null, null, null, null));
+    }
+    for (int i = 0; i < 300; i++) {
+      String team = List.of("a", "b", "c").get(i % 3);
+      var task = TaskRequest.builder("org/" + team).job("j" + i).key("k" + i);
+      stage.submit(List.of(task.command(List.of("sleep", "60")).build()), new Sender(team, null));
+    }
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.runs(run -> run.machine().commands().equals(host(9)))).hasSizeBetween(1, 15);
+    assertThat(troubles()).map(PoolStatus.Trouble::host).containsOnly(nameOf(9));
+  }
+
+  @Test
+  void aWorkerWhoseGpusCannotBeOpenedRunsOnlyOtherTasks() {
+    var group = new Workload.Group(3, 4, List.of(), "", null, 0, Map.of("gpu", 1), false);
+    Stage small = new Stage(1, Map.of("a", lane(1)), group);
+    Commands closed = small.pool.host(2).machine().commands();
+    closed.gpuFault = "gives out no GPU";
+    small.world.runForMs(2_000);
+    TaskRequest plain = TaskRequest.command("a", null, List.of("sleep", "2"));
+    List<String> ids = small.submit(10, plain.toBuilder().devices(Map.of("gpu", 1)).build());
+    small.submit(30, plain);
+    small.world.runForMs(20_000);
+
+    assertThat(small.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(small.runs(run -> run.machine().commands().equals(closed)))
+        .isNotEmpty()
+        .noneMatch(run -> ids.contains(run.id()));
+    assertThat(small.<PoolStatus>call(PoolApi::status).troubles())
+        .map(PoolStatus.Trouble::what)
+        .containsExactly(closed.gpuFault);
   }
 
   @Test
