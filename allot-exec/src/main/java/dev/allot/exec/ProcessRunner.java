@@ -42,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -55,6 +54,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -278,7 +278,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       run.vacate();
       var _ =
           verdict.thenAcceptAsync(
-              fault -> report(fault.map(why -> exit.blaming("this peer " + why)).orElse(exit), onExit),
+              fault ->
+                  report(fault.map(why -> exit.blaming("this peer " + why)).orElse(exit), onExit),
               background);
     }
 
@@ -323,7 +324,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     health = new Check(new HealthProgram(program, Check.TIME_LIMIT), log);
   }
 
-  /** Accounts have groups of their own, so where tasks may run as those, one cannot speak for all. */
+  /**
+   * Accounts have groups of their own, so where tasks may run as those, one cannot speak for all.
+   */
   public void checkGpus(List<String> names, List<Path> deviceFiles) {
     if (!deviceFiles.isEmpty() && config.taskUsers().areAlike()) {
       gpus = new Check(new GpuProbe(this, names, deviceFiles), log);

@@ -33,7 +33,9 @@ class HealthTest extends RunnerCase {
     assertThat(verdict("echo; echo no mount >&2; seq 50000; exit 1"))
         .isEqualTo("fails its health check: no mount");
     assertThat(verdict("exit 3")).endsWith("it exited with 3");
-    assertThat(verdict("printf '\\033[2J%0999d' 0; false")).doesNotContain("\033").hasSizeLessThan(250);
+    assertThat(verdict("printf '\\033[2J%0999d' 0; false"))
+        .doesNotContain("\033")
+        .hasSizeLessThan(250);
   }
 
   @Test
@@ -54,7 +56,8 @@ class HealthTest extends RunnerCase {
     assertThat(peer.sh("exit 4")).extracting("code", "peerFault").containsExactly(4, null);
 
     Files.delete(mount);
-    assertThat(peer.sh("exit 4").peerFault()).isEqualTo("this peer fails its health check: no mount");
+    assertThat(peer.sh("exit 4").peerFault())
+        .isEqualTo("this peer fails its health check: no mount");
     assertThat(peer.runner.fit()).isFalse();
     Runner.Exit once = peer.run(shell("a", "exit 4").toBuilder().atMostOnce(true).build());
     assertThat(once).extracting("code", "peerFault").containsExactly(4, null);

@@ -57,7 +57,9 @@ public interface Runner {
    */
   void checkAccounts(List<String> accounts, Consumer<List<String>> onRefused);
 
-  /** False until this machine's own checks have first answered, and while its health check fails. */
+  /**
+   * False until this machine's own checks have first answered, and while its health check fails.
+   */
   default boolean fit() {
     return healthFault() == null;
   }
@@ -276,7 +278,19 @@ public interface Runner {
 
     /** The same end, with the blame on the peer. */
     public Exit blaming(String fault) {
-      return new Exit(code, output, errors, reason, cpuMs, peakMemoryMb, fault, mayHaveRun, killed, keptFromCpuMs, heldUpMicros, endedAgoMicros);
+      return new Exit(
+          code,
+          output,
+          errors,
+          reason,
+          cpuMs,
+          peakMemoryMb,
+          fault,
+          mayHaveRun,
+          killed,
+          keptFromCpuMs,
+          heldUpMicros,
+          endedAgoMicros);
     }
 
     public static Exit ofPeerFault(String fault, boolean mayHaveRun) {

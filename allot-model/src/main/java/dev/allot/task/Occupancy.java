@@ -16,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param refusedLanes those whose tasks it would give back, as it is suspected of being sick
  */
 public record Occupancy(
-    float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved, @Since(7) @Nullable List<Integer> refusedLanes) {
-  public Occupancy(float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
+    float idleSlots,
+    List<Tenancy> slowable,
+    float crowding,
+    @Nullable Reserved reserved,
+    @Since(7) @Nullable List<Integer> refusedLanes) {
+  public Occupancy(
+      float idleSlots, List<Tenancy> slowable, float crowding, @Nullable Reserved reserved) {
     this(idleSlots, slowable, crowding, reserved, null);
   }
 
@@ -82,7 +87,7 @@ public record Occupancy(
                 reserved.spareMb - memoryMb,
                 reserved.spareSlots - (memoryMb > 0 ? slots : 0),
                 reserved.backfills),
- refusedLanes);
+        refusedLanes);
   }
 
   /** Whether no refusal or reservation keeps such a task out. */

@@ -49,7 +49,13 @@ public record Offer(
       if (lanes.isEmpty()) {
         return this;
       }
-      var refusing = new Occupancy(occupancy.idleSlots(), occupancy.slowable(), occupancy.crowding(), occupancy.reserved(), lanes);
+      var refusing =
+          new Occupancy(
+              occupancy.idleSlots(),
+              occupancy.slowable(),
+              occupancy.crowding(),
+              occupancy.reserved(),
+              lanes);
       return new Terms(freedBy, keptSlots, peakMb, idleMs, waiter, refusing);
     }
 

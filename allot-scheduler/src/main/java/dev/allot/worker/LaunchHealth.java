@@ -9,7 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets aside a peer that cannot launch commands, fails its health check or is suspected of {@link Sickness}. It would otherwise swallow the whole backlog.
+ * Sets aside a peer that cannot launch commands, fails its health check or is suspected of {@link
+ * Sickness}. It would otherwise swallow the whole backlog.
  */
 final class LaunchHealth {
   private static final long FIRST_SET_ASIDE_MS = 1_000;

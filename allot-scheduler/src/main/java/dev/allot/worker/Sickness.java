@@ -2,15 +2,15 @@ package dev.allot.worker;
 
 import dev.allot.api.Task;
 import dev.allot.env.Context;
+import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.List;
-import dev.allot.routing.Router;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -2,22 +2,20 @@ package dev.allot.worker;
 
 import dev.allot.env.Loop;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Says which commands a suspect worker may try. After each pause it takes one of a team that keeps
- * failing here, and one of any other team. Failing teams use no time, and so are always first in
- * line. With only one turn, they would keep a sound machine from the team that could clear it.
+ * Says which commands a suspect worker may try. It has two turns, each with a pause that doubles.
+ * One is kept for teams that have not failed here, and in the other those that failed least come
+ * first. Failing teams use no time, and so head every line. Left to that order, they would keep a
+ * sound machine from the team that could clear it.
  */
 final class Trials {
-  private static final long FIRST_PAUSE_MS = 4_000;
+  private static final long FIRST_PAUSE_MS = 2_000;
   private static final long MAX_PAUSE_MS = 60_000;
 
-  /** A team with this many failures keeps failing. */
-  private static final int REPEATED = 2;
-
-  /** Such a team lets each that has failed less go first, for longer than offers are apart. */
+  /** A team waits this long for each that has failed less. Offers are at most a second apart. */
   private static final long DEFERS_MS = 1_500;
 
   private static final int MOST_DEFERRALS = 4;
@@ -26,15 +24,20 @@ final class Trials {
   private final long sinceMs;
   private final Map<String, Integer> failuresByTeam;
   private final Map<Integer, String> teamsByLane = new TreeMap<>();
-  private final Turn ofFailing;
-  private final Turn ofOthers;
+  private final Turn ofUntried = new Turn();
+  private final Turn ofAny = new Turn();
 
-  private static final class Turn {
-    long dueAtMs;
+  private final class Turn {
+    long dueAtMs = Long.MIN_VALUE;
     long pauseMs = FIRST_PAUSE_MS;
 
-    Turn(long dueAtMs) {
-      this.dueAtMs = dueAtMs;
+    boolean due() {
+      return loop.nowMs() >= dueAtMs;
+    }
+
+    void use() {
+      dueAtMs = loop.nowMs() + pauseMs;
+      pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
     }
   }
 
@@ -43,8 +46,7 @@ final class Trials {
     this.loop = loop;
     this.failuresByTeam = failuresByTeam;
     sinceMs = loop.nowMs();
-    ofOthers = new Turn(sinceMs);
-    ofFailing = new Turn(sinceMs + FIRST_PAUSE_MS);
+    ofAny.use();
   }
 
   long forMs() {
@@ -52,7 +54,7 @@ final class Trials {
   }
 
   boolean open() {
-    return loop.nowMs() >= Math.min(ofOthers.dueAtMs, ofFailing.dueAtMs);
+    return ofUntried.due() || ofAny.due();
   }
 
   /** Answers whether the lane is new to it. */
@@ -67,25 +69,19 @@ final class Trials {
   /** A bid names no team, so a lane stands for that of its last task here. */
   boolean refuse(int lane) {
     String team = teamsByLane.get(lane);
-    return team == null ? loop.nowMs() < ofOthers.dueAtMs : !isDue(team);
-  }
-
-  void begin(String team) {
-    Turn turn = failuresOf(team) < REPEATED ? ofOthers : ofFailing;
-    turn.dueAtMs = loop.nowMs() + turn.pauseMs;
-    turn.pauseMs = Math.min(2 * turn.pauseMs, MAX_PAUSE_MS);
+    return team != null && !isDue(team);
   }
 
   boolean isDue(String team) {
-    int own = failuresOf(team);
-    if (own < REPEATED) {
-      return loop.nowMs() >= ofOthers.dueAtMs;
+    Integer own = failuresByTeam.get(team);
+    if (own == null) {
+      return open();
     }
-    long better = failuresByTeam.values().stream().filter(n -> n >= REPEATED && n < own).count();
-    return loop.nowMs() >= ofFailing.dueAtMs + Math.min(better, MOST_DEFERRALS) * DEFERS_MS;
+    long better = failuresByTeam.values().stream().filter(other -> other < own).count();
+    return loop.nowMs() >= ofAny.dueAtMs + Math.min(better + 1, MOST_DEFERRALS) * DEFERS_MS;
   }
 
-  private int failuresOf(String team) {
-    return failuresByTeam.getOrDefault(team, 0);
+  void begin(String team) {
+    (ofUntried.due() && !failuresByTeam.containsKey(team) ? ofUntried : ofAny).use();
   }
 }

@@ -425,7 +425,10 @@ public final class Worker {
       return;
     }
     offers.taken(assignment.offer(), assignment.slots());
-    if (!link.advanceTo(assignment.claim()) || !takesWork() || !accounts.allow(assignment) || !sickness.admits(assignment)) {
+    if (!link.advanceTo(assignment.claim())
+        || !takesWork()
+        || !accounts.allow(assignment)
+        || !sickness.admits(assignment)) {
       links.giveBack(link, assignment.task(), assignment.claim(), null);
       return;
     }

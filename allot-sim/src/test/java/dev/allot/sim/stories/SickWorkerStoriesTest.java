@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
-import dev.allot.api.Task;
-import dev.allot.api.Token;
 import dev.allot.api.Sender;
-import dev.allot.gateway.PoolApi;
-import dev.allot.workload.format.Workload;
-
+import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.gateway.PoolApi;
 import dev.allot.testkit.Commands;
+import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs of one task each, on seven workers, and failures that are a machine's or a team's. */
@@ -80,13 +80,13 @@ class SickWorkerStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 5, 8})
-  void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams) {
+  @CsvSource({"1, 2", "2, 3", "3, 3", "5, 8", "8, 15"})
+  void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams, int withinSeconds) {
     send(3_000, 0, failingTeams, "false");
     stage.world.runForMs(5_000);
 
     send(500, TEAMS - 1, 1, "sleep", "600");
-    stage.world.runForMs(8_000);
+    stage.world.runForMs(withinSeconds * 1_000L);
 
     assertThat(stage.slotsUsed(1_000, "t59")).isGreaterThan(6.8 * SLOTS);
     assertThat(troubles()).isEmpty();
@@ -96,7 +96,8 @@ class SickWorkerStoriesTest {
   void oneTeamOfManyLanesAndTokensIsNotTakenForASickMachine() {
     Map<String, Lanes.Node> people = new TreeMap<>();
     IntStream.range(0, 8).forEach(person -> people.put("p" + person, lane(1)));
-    stage.forceLanes(Map.of("org", Lanes.Node.group(1, Map.of("team", Lanes.Node.group(1, people)))));
+    stage.forceLanes(
+        Map.of("org", Lanes.Node.group(1, Map.of("team", Lanes.Node.group(1, people)))));
     List<String> ids = new ArrayList<>();
     List<TaskRequest> tasks = new ArrayList<>();
     for (String person : people.keySet()) {

@@ -230,7 +230,8 @@ public class PeerCommand extends Subcommand {
     if (recordRuns != null && !Files.isDirectory(recordRuns.toAbsolutePath().resolveSibling("."))) {
       throw usage("--record-runs: there is no folder for " + recordRuns);
     }
-    if (healthCheck != null && !(Files.isRegularFile(healthCheck) && Files.isExecutable(healthCheck))) {
+    if (healthCheck != null
+        && !(Files.isRegularFile(healthCheck) && Files.isExecutable(healthCheck))) {
       throw usage("--health-check: " + healthCheck + " is not the path of a program that can run");
     }
     return new NodeConfig(
