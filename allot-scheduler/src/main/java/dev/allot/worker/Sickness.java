@@ -150,7 +150,7 @@ final class Sickness {
   }
 
   void review() {
-    if (candidates.stream().anyMatch(each -> each.doneMs() > 2 * longestMs + MARGIN_MS)) {
+    if (candidates.stream().anyMatch(each -> each.run().ranMs() > 2 * longestMs + MARGIN_MS)) {
       clear();
     } else if (failures > 0 && context.loop().nowMs() - failedAtMs > FORGOTTEN_AFTER_MS) {
       forget();

@@ -367,6 +367,11 @@ final class TaskRun {
             || (loop.nowMicros() < storesUntilMicros && !run.awaitsFileStore()));
   }
 
+  /** How long its command has really run, which leaves out a slow launch. */
+  long ranMs() {
+    return process == null ? 0 : (ownMicros(process) - process.heldUpMicros()) / 1000;
+  }
+
   /** The time for which it was neither suspended nor kept from a CPU. */
   private long ownMicros(Runner.Run run) {
     return now().activeMicros() - run.keptFromCpuMs() * 1000;

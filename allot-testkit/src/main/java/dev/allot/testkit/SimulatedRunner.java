@@ -356,7 +356,10 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public long heldUpMicros() {
-      return 0;
+      return Math.clamp(
+          loop.nowMicros() - beganAtMicros + commands.launchDelayMicros,
+          0,
+          commands.launchDelayMicros);
     }
 
     @Override

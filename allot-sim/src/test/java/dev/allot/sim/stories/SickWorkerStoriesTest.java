@@ -52,6 +52,16 @@ class SickWorkerStoriesTest {
   }
 
   @Test
+  void aSlowLaunchIsNoSignOfHealth() {
+    host(9).setFailing(true);
+    host(9).launchDelayMicros = 2_000_000;
+    List<String> ids = send(600, 0, TEAMS, "sleep", "3");
+    stage.world.runForMs(25_000);
+
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 15L);
+  }
+
+  @Test
   void aWorkerThatFallsSickUnderLoadFailsFewTasksAndReturnsOnceMended() {
     List<String> ids = send(2_000, 0, TEAMS, "sleep", "3");
     stage.world.runForMs(5_000);

@@ -1,0 +1,58 @@
+# A sick worker stops swallowing tasks
+
+## The problem
+
+A machine that lacks a mount fails tasks in milliseconds, so it always has free slots. `FailingPeers` and `FailingJobs` judge each job apart, and a job of one task never counts. On 0.8.0, one real worker of seven failed 426 of 600 such jobs in 60 lanes, and the status showed nothing. In the simulator it failed 504. The target was at most 15, with the machine named, and with no way for one team's failing tasks to take a sound machine from the others.
+
+## What was built
+
+| Part | Rule | Where |
+| --- | --- | --- |
+| Suspicion | Six quick failures in a row, of three teams. | `Sickness` |
+| A team | The lane of the task's token, or for the admin the topmost lane. A branch within another is the same team. | `Teams` |
+| Clearing | A command that began after the first failure succeeds, or runs for twice the longest failure and 1 s. The lanes that failed then do not count until they succeed there. | `Sickness` |
+| Trials | Two turns, whose pauses double from 2 to 60 s. One is kept for teams that have not failed there. In the other, those that failed least come first. | `Trials` |
+| Offers | A suspect's offers name the lanes that it would refuse. That needs level 7, so suspicion does too. | `Occupancy.refusedLanes` |
+| A new worker | If its first commands are of three teams, it starts six, until one succeeds or lasts 1 s. | `Sickness.awaitsFirstWitness` |
+| `--health-check` | A failed command gives up its slot, and its report waits for a check that begins after it. If that fails, the outcome is `PEER_FAULT`. | `exec.health`, `ProcessRunner.blame` |
+| GPUs | A task opens the device files as the peer starts. Until it can, the peer has no free GPU, and still runs other tasks. | `GpuProbe`, `Devices` |
+
+## Numbers
+
+| Failed of 600 | 0.8.0 | An earlier patch | Now |
+| --- | --- | --- | --- |
+| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | REAL, and named |
+| Simulated, three choices of the sick worker | 504 | | 11 each, and named |
+
+In the simulator, a worker that fell sick under load failed 14 tasks. A fault of all seven workers for 300 s cost 161 of a backlog of 1,000, and the pool was full again within 70 s of the mend.
+
+HEALTH
+
+The price is paid when several teams fail everywhere and nothing else runs, so that all workers are suspects. A sound team that then arrives fills the simulated pool after this time:
+
+| Failing teams, with 3,000 tasks in all | 1 | 2 | 3 | 5 | 8 | 20 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 0.01 | 1.5 | 1.5 | 3.3 | 11 | over 200 |
+
+The parts were not measured one by one, except as told below. The 1.5 s of two teams, which make no suspect, were not traced; the likely cause is the new worker's limit, as the sound team is the third.
+
+## What failed, and what was passed over
+
+- **Eight failures in three lanes, and any success clears** was the earlier patch. One team can own three lanes. A worker that falls sick under load would also be cleared by each of its older tasks as it ends.
+- **Lane and token must both differ.** Only reasoned. A team with a token for each person passes that test, and the admin's 60 lanes never do. The token's lane settles both.
+- **A pause of up to ten minutes.** It would also be the time that the pool needs after a fault of all machines. At 60 s, a sick worker fails one or two tasks a minute for as long as nobody mends it.
+- **Giving back the tasks of failing teams, with plain offers** (commit "Suspect a worker that fails several teams' commands, and check its health"). Five failing teams left a sixth no slot in 8 s. The guess was that failing lanes won every offer, so offers now name them.
+- **That guess was not the cause, or not all of it.** With lanes named, the sixth team still had no slot. The kept turn was then open to any team with under two failures, and five failing teams used it up. Keeping it for teams with none gave the 3.3 s above. Whether the named lanes are still needed was not measured; they also spare each offer a round of grants that come back.
+- **Holding a failed outcome in the worker** until the health check answers. The runner can already free a slot before it reports, so the wait lives there, and the worker only asks `Runner.fit`.
+- **Refusing to start a peer whose GPUs are closed** would take its CPUs too, and would not mend itself.
+
+## What is missing, and where to go on
+
+1. **Many failing teams look like a sick machine.** With 20 of them and no sound task running, a sound team waits for minutes, and the failing backlogs end at one or two tasks a minute for each worker. Every worker is named meanwhile. One worker cannot tell the cases apart. The pool could: owners know whether a lane succeeds elsewhere, and could say so in the `Assignment`, so that only such lanes' failures count. That should replace most of `Trials`.
+2. **A machine that is sick for only some teams** is cleared by the others' tasks, and then excuses the failing lanes. So is one whose tasks hang, or spend long fetching an image or files. A pool with under three teams never suspects a worker, nor does one where the admin sends all tasks under one topmost lane. Only `--health-check` helps in these cases.
+3. **A worker that falls sick while idle** can fail a task in each slot at once, since only a new one holds back. Suspicion is also forgotten at a restart, and after ten minutes without a failure.
+4. **Shares count the slots of a suspect,** and of a peer that fails its check, as they do for a peer that cannot launch. `allot why` does not name the cause. An eviction can still be ordered on a suspect for a task that it then refuses.
+5. **The GPU check** has met only stand-in files. It is skipped on a root peer with `--allow-account`, a `--task-user` for a lane, or a local pool's owner, since accounts have different groups. It does not notice that `/dev/nvidia-uvm` is absent, or look at devices of other kinds. One closed GPU withholds all of that peer's.
+6. **The fault swarm draws neither** a sick machine with several teams nor a health check. Health checks have not been tried together with a cancel, a stop or a rolling restart.
+
+The tests are `SickWorkerStoriesTest` and `HealthTest`. Six of the first twelve stories failed before the change. Those on failing teams passed, and guard against the cure.
