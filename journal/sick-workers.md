@@ -21,12 +21,14 @@ A machine that lacks a mount fails tasks in milliseconds, so it always has free 
 
 | Failed of 600 | 0.8.0 | An earlier patch | Now |
 | --- | --- | --- | --- |
-| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | REAL, and named |
+| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | 15 and 13, and named |
 | Simulated, three choices of the sick worker | 504 | | 11 each, and named |
 
 In the simulator, a worker that fell sick under load failed 14 tasks. A fault of all seven workers for 300 s cost 161 of a backlog of 1,000, and the pool was full again within 70 s of the mend.
 
-HEALTH
+The real runs shared four busy cores with a build. The target is only just met, and each further trial in a longer run adds a failure.
+
+With a health check on four real peers, one of which lost its file, all of 100 tasks succeeded, nine of them in a second attempt. The status gave the check's line, and the peer had its full part again 12 s after the mend. With stand-in GPUs, of which one was closed to tasks, none of 60 tasks failed, where 5 or 6 had.
 
 The price is paid when several teams fail everywhere and nothing else runs, so that all workers are suspects. A sound team that then arrives fills the simulated pool after this time:
 
@@ -43,6 +45,7 @@ The parts were not measured one by one, except as told below. The 1.5 s of two t
 - **A pause of up to ten minutes.** It would also be the time that the pool needs after a fault of all machines. At 60 s, a sick worker fails one or two tasks a minute for as long as nobody mends it.
 - **Giving back the tasks of failing teams, with plain offers** (commit "Suspect a worker that fails several teams' commands, and check its health"). Five failing teams left a sixth no slot in 8 s. The guess was that failing lanes won every offer, so offers now name them.
 - **That guess was not the cause, or not all of it.** With lanes named, the sixth team still had no slot. The kept turn was then open to any team with under two failures, and five failing teams used it up. Keeping it for teams with none gave the 3.3 s above. Whether the named lanes are still needed was not measured; they also spare each offer a round of grants that come back.
+- **Timing a witness from its grant.** One real run failed 12 tasks, and the next, on busier cores, 38. The likely cause is that a cold launch took over a second, and so passed for a command that works. Now only the time after the launch counts, less what was spent waiting for a CPU. The two runs above came after that. The story `aSlowLaunchIsNoSignOfHealth` was not run on the older code.
 - **Holding a failed outcome in the worker** until the health check answers. The runner can already free a slot before it reports, so the wait lives there, and the worker only asks `Runner.fit`.
 - **Refusing to start a peer whose GPUs are closed** would take its CPUs too, and would not mend itself.
 
