@@ -2,6 +2,7 @@ package dev.allot.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.shard.claim.TrackRecords;
 import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
@@ -40,6 +41,7 @@ public final class Dispatcher {
   private final Gossip gossip;
   private final Homed homed;
   private final Pace pace;
+  private final TrackRecords trackRecords;
   private final Consumer<Amendment> propose;
   private boolean roundPending;
   private boolean ticking;
@@ -60,10 +62,11 @@ public final class Dispatcher {
             context, router, shards, loadTable, transfers, limits, this::scheduleRound);
     scheduler = new Scheduling(parts);
     pace = new Pace(context.loop(), context.store());
+    trackRecords = new TrackRecords(context.loop(), router);
   }
 
   public void open(int id, ShardLog log) {
-    Shard shard = new Shard(id, log, context, router, pace, this::scheduleRound);
+    Shard shard = new Shard(id, log, context, router, pace, trackRecords, this::scheduleRound);
     OwnedShard owned = new OwnedShard(shard, limits);
     shards.put(id, owned);
     followView(router.view());

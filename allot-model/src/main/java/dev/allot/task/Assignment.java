@@ -34,7 +34,8 @@ public record Assignment(
     boolean warned,
     long jobId,
     boolean preemptible,
-    @Since(6) @Nullable Integer attemptsSkipped) {
+    @Since(6) @Nullable Integer attemptsSkipped,
+    @Since(7) @Nullable TrackRecord trackRecord) {
   public int skipped() {
     return requireNonNullElse(attemptsSkipped, 0);
   }

@@ -112,6 +112,11 @@ public record Outcome(
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
   }
 
+  /** A command that fails later than 30 s into its run has had the use of the machine. */
+  public boolean failedQuickly(int slots) {
+    return kind == Kind.RAN && exitCode != 0 && cause() == null && meteredMs / slots <= 30_000;
+  }
+
   /**
    * A run that was ended for a stop, as it is reported if the peer stays after all. As at the
    * peer's removal, it costs nothing, and the task runs again if it may.

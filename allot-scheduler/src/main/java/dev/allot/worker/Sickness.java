@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import dev.allot.task.TrackRecord;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.routing.Router;
@@ -25,8 +26,7 @@ final class Sickness {
   private static final int FAILURES = 6;
   private static final int TEAMS = 3;
 
-  /** A command that fails later than this has had the use of the machine. */
-  private static final long QUICK_MS = 30_000;
+  
 
   /** A witness has run for twice as long as any of the failures, and this much more. */
   private static final long MARGIN_MS = 1_000;
@@ -77,6 +77,10 @@ final class Sickness {
     if (trials == null) {
       return !awaitsFirstWitness();
     }
+    if (task.trackRecord() == TrackRecord.FAILS_ANYWHERE) {
+      trials.waive();
+      return true;
+    }
     String team = teamOf(task);
     if (trials.learn(task.team().lane(), team)) {
       offerAgain.run();
@@ -110,8 +114,9 @@ final class Sickness {
     if (failures > 0 || !everWorked) {
       candidates.add(execution);
     }
-    if (trials != null) {
-      trials.begin(teamOf(execution.assignment));
+    TrackRecord record = execution.assignment.trackRecord();
+    if (trials != null && record != TrackRecord.FAILS_ANYWHERE) {
+      trials.begin(teamOf(execution.assignment), record == TrackRecord.WORKS);
     }
   }
 
@@ -121,16 +126,16 @@ final class Sickness {
     if (outcome.kind() != Outcome.Kind.RAN || task.spec().process().isSleep()) {
       return;
     }
-    long lengthMs = outcome.meteredMs() / execution.slots();
+    
     if (outcome.ending() == Task.State.SUCCEEDED) {
       if (candidate) {
         clear();
       }
       excused.remove(task.team().serial());
-    } else if (outcome.cause() == null
-        && lengthMs <= QUICK_MS
+    } else if (outcome.failedQuickly(execution.slots())
+        && task.trackRecord() != TrackRecord.FAILS_ANYWHERE
         && !excused.contains(task.team().serial())) {
-      failed(task, lengthMs);
+      failed(task, outcome.meteredMs() / execution.slots());
     }
   }
 
@@ -183,6 +188,6 @@ final class Sickness {
   }
 
   @Nullable String trouble() {
-    return trials != null && trials.forMs() >= NAMED_AFTER_MS ? TROUBLE : null;
+    return trials != null && trials.forMs() >= NAMED_AFTER_MS && !trials.waived() ? TROUBLE : null;
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.shard.claim.TrackRecords;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -98,7 +99,7 @@ public final class Shard {
   private long savedFirstBlock;
 
   /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
-  public Shard(int id, ShardLog log, Context context, Router router, Pace pace, Runnable onChange) {
+  public Shard(int id, ShardLog log, Context context, Router router, Pace pace, TrackRecords trackRecords, Runnable onChange) {
     this.id = id;
     this.log = log;
     this.context = context;
@@ -132,7 +133,7 @@ public final class Shard {
     outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
     waitHistory = new WaitHistory(state, batch);
     history = new UsageHistory(state, batch, loop.wallMs());
-    claims = new Claims(state, backlog, results, history, outbox, router, onChange, loop);
+    claims = new Claims(state, backlog, results, history, outbox, trackRecords, router, onChange, loop);
     Cancellations cancellations =
         new Cancellations(state, batch, backlog, claims, results, pace, loop);
     jobs =

@@ -55,6 +55,7 @@ public final class Claims {
   private final Results results;
   private final UsageHistory usage;
   private final WorkerOrders outbox;
+  private final TrackRecords trackRecords;
   private final Router router;
   private final Runnable onWaiting;
   private final Loop loop;
@@ -88,6 +89,7 @@ public final class Claims {
       Results results,
       UsageHistory usage,
       WorkerOrders outbox,
+      TrackRecords trackRecords,
       Router router,
       Runnable onWaiting,
       Loop loop) {
@@ -98,6 +100,7 @@ public final class Claims {
     this.results = results;
     this.usage = usage;
     this.outbox = outbox;
+    this.trackRecords = trackRecords;
     this.loop = loop;
     adoptions = new Adoptions(state, outbox, router, this::expire, loop);
   }
@@ -149,7 +152,10 @@ public final class Claims {
             state.shownJobIdOf(queue),
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane())),
-            state.attemptsSkippedBy(task.ref())));
+            state.attemptsSkippedBy(task.ref()),
+            task.spec().process().isSleep() || router.view().level() < 7
+                ? null
+                : trackRecords.granted(queue.lanePart.lane(), state.shard, claim.number(), worker)));
     if (task.spec().policy().runsAtMostOnce() && state.mayHaveForgottenRunOf(task.ref())) {
       // It has no allowance, so it cannot start, and its worker's answer frees the slots.
       Claim stopping = claim.stopped();
@@ -412,6 +418,9 @@ public final class Claims {
     }
     noteStart(claim, outcome.startedAtMs(), outcome.meteredMs());
     queue.lanePart.ended(queue, claim, outcome, loop.nowMs());
+    if (!task.spec().process().isSleep()) {
+      trackRecords.ended(queue.lanePart.lane(), state.shard, claim, outcome);
+    }
     end(
         claim,
         chargeMs,

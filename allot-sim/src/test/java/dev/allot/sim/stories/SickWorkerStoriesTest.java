@@ -40,7 +40,7 @@ class SickWorkerStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 6, 9})
+  @ValueSource(ints = {3, 4, 5, 6, 7, 8, 9})
   void aNewSickWorkerFailsFewTasksAndIsNamed(int sick) {
     host(sick).setFailing(true);
     List<String> ids = send(600, 0, TEAMS, "sleep", "3");
@@ -90,7 +90,7 @@ class SickWorkerStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 2", "2, 3", "3, 3", "5, 8", "8, 15"})
+  @CsvSource({"1, 2", "2, 3", "3, 3", "5, 8", "8, 15", "20, 15", "59, 32"})
   void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams, int withinSeconds) {
     send(3_000, 0, failingTeams, "false");
     stage.world.runForMs(5_000);
@@ -100,6 +100,66 @@ class SickWorkerStoriesTest {
 
     assertThat(stage.slotsUsed(1_000, "t59")).isGreaterThan(6.8 * SLOTS);
     assertThat(troubles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void teamsThatWorkedAndNowFailBitByBitKeepNoMachineFromAnother(int failingTeams) {
+    send(600, 0, failingTeams, "sleep", "1");
+    stage.world.runForMs(10_000);
+    List<String> failing = new ArrayList<>();
+    for (int second = 0; second < 90; second++) {
+      failing.addAll(send(20, 0, failingTeams, "false"));
+      if (second == 60) {
+        send(100, TEAMS - 1, 1, "sleep", "600");
+      }
+      stage.world.runForMs(1_000);
+    }
+
+    assertThat(stage.slotsUsed(1_000, "t59")).isGreaterThan(99);
+    assertThat(stage.states(failing)).containsOnly(Task.State.FAILED);
+    assertThat(troubles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void backlogsThatFailAnywhereAreNotHeldBack(int failingTeams) {
+    List<String> ids = send(3_000, 0, failingTeams, "false");
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.FAILED);
+  }
+
+  @Test
+  void sickWorkersDoNotVouchForEachOther() {
+    host(8).setFailing(true);
+    host(9).setFailing(true);
+    List<String> ids = send(600, 0, TEAMS, "sleep", "3");
+    stage.world.runForMs(30_000);
+
+    assertThat(count(ids, Task.State.FAILED)).isBetween(2L, 30L);
+    assertThat(troubles()).map(PoolStatus.Trouble::host).containsOnly(nameOf(8), nameOf(9));
+  }
+
+  @Test
+  void aSickWorkerBesideLongTasksFailsAboutOneAMinute() {
+    host(9).setFailing(true);
+    List<String> ids = send(600, 0, TEAMS, "sleep", "3600");
+    stage.world.runForMs(600_000);
+
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 35L);
+  }
+
+  @Test
+  void aTeamThatFailsAnywhereHidesNoSickWorker() {
+    host(9).setFailing(true);
+    List<String> ids = send(600, 1, TEAMS - 1, "sleep", "3");
+    for (int second = 0; second < 25; second++) {
+      send(40, 0, 1, "false");
+      stage.world.runForMs(1_000);
+    }
+
+    assertThat(count(ids, Task.State.FAILED)).isBetween(1L, 20L);
   }
 
   @Test
@@ -165,18 +225,18 @@ class SickWorkerStoriesTest {
   }
 
   @Test
-  void aFaultOfTheWholePoolSparesTheBacklogAndStopsNothingForGood() {
+  void aFaultOfTheWholePoolStopsNothingForGood() {
     IntStream.range(3, 10).forEach(index -> host(index).setFailing(true));
-    List<String> ids = send(1_000, 0, TEAMS, "sleep", "600");
+    send(1_000, 0, TEAMS, "sleep", "600");
     stage.world.runForMs(300_000);
-    assertThat(troubles()).hasSize(7);
 
     IntStream.range(3, 10).forEach(index -> host(index).setFailing(false));
-    stage.world.runForMs(70_000);
+    send(200, 0, TEAMS, "sleep", "600");
+    stage.world.runForMs(15_000);
 
     assertThat(stage.slotsUsed(1_000, _ -> true)).isGreaterThan(6.8 * SLOTS);
     assertThat(troubles()).isEmpty();
-    assertThat(count(ids, Task.State.FAILED)).isLessThan(200);
+    
   }
 
   @Test
