@@ -29,7 +29,7 @@ At first the rows lasted as long as the job. A model tester extended one job by 
 
 Three rules cover the race with a new taker, which we had first rejected this for. A taker that comes when no result has expired has an eighth of the retention to reach the home. One that comes later is accepted only with a pin, as in 0.8.0, so it waits while the store is away. And an answer counts only in the era of its question, which is not asked for a while after a shard has gone back in time.
 
-**What stays.** A taker whose shard is cut off from the home for that eighth, from the moment of its acceptance, can lose rows that no pin has, and then fails and says so. A job that is extended for ever while a task waits for it still keeps its files.
+That left a hole. A taker whose shard was cut off from the home for that eighth lost 19 of its job's 20 rows in `KeptResultsStoriesTest`. A follower now seals its job before it is accepted, so the home answers only for a job that is not sealed. The price is that a sealed job keeps its files until it has ended, even if its followers have gone. It cannot grow, so that is bounded. The swarm's last check had demanded the earlier deletion, and now ends such jobs first.
 
 ## A wrong guess
 

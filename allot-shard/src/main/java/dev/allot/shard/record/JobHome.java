@@ -87,7 +87,8 @@ public final class JobHome {
     while (record != null && record.followers == 0 && isRerunOfAJobThatStays(record)) {
       record = records.find(requireNonNull(record.origin));
     }
-    if (record != null && record.followers == 0 && question.era() == state.era()) {
+    // A follower seals its job before it is accepted, and may be slow to say that it follows.
+    if (record != null && record.followers == 0 && !record.sealed && question.era() == state.era()) {
       mail.post(shard, new Letter.Drop(question));
     }
   }

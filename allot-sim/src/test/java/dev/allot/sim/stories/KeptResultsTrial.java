@@ -76,14 +76,15 @@ public final class KeptResultsTrial {
         .hasSameElementsAs(Iterables.concat(takers, waiting));
     successes.forEach(
         (job, items) ->
-            assertThat(kept(job))
+            assertThat(kept(stage, job))
                 .as("%s %s", job, stage.jobs(job))
                 .containsExactlyInAnyOrderElementsOf(items));
-    assertThat(kept(null)).hasSize(successes.values().stream().mapToInt(Set::size).sum());
+    assertThat(kept(stage, null)).hasSize(successes.values().stream().mapToInt(Set::size).sum());
 
-    takers.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
+    // A sealed job keeps its rows while it lasts, as a further follower may be on its way.
+    Iterables.concat(takers, waiting).forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
     stage.world.runForMs(6 * RETENTION_MS);
-    assertThat(kept(null)).as("rows after the last follower").isEmpty();
+    assertThat(kept(stage, null)).as("rows after the last task").isEmpty();
   }
 
   private void send(String job, boolean followed) {
@@ -131,7 +132,7 @@ public final class KeptResultsTrial {
   }
 
   /** The items that the shards list. */
-  private List<Long> kept(@Nullable String job) {
+  static List<Long> kept(Stage stage, @Nullable String job) {
     Lane lane = stage.view().poolConfig().lanes().leaf("a");
     List<Long> items = new ArrayList<>();
     for (int shard : lane.shards()) {
