@@ -20,9 +20,9 @@ A wide lane now also gives up kept room to a narrow task that fits the same scar
 
 A later model tester saw such a task wait for 643 s. The rule of ten minutes was skipped while tasks of a higher priority filled the lane's due. Beside four or more plain sizes, the task was not even at its lane's front.
 
-**This is open, after a try that failed.** We ranked an overdue shape before all priorities for one start. That passed five stories, and on real peers the task started after 600.4 s. A model tester of the mend then found two worse bugs, in one run of 12 minutes on real peers:
+The first try failed. We ranked an overdue shape before all priorities for one start. That passed five stories, and on real peers the task started after 600.4 s. A model tester of the mend then found two worse bugs, in one run of 12 minutes on real peers:
 
 - **recheck-shares-3.** An overdue task of 8 slots, whose GPUs another lane held, kept its lane's whole cap of 8 from tasks of a higher priority.
 - **recheck-shares-4.** Overdue sizes filled the lane's front, so a new task of priority 10 waited behind 17 of priority 0.
 
-We undid the mend. Another try should keep no room for a task whose devices are taken, and look for higher priorities beyond the front. `PassedTaskStoriesTest.soIsOneOfALowerPriority` is expected to fail.
+We undid that mend. Both bugs came from moving the shape ahead of higher priorities, which it does not need: plain tasks can be slowed, so it only has to be owed its start. Now the one shape that has waited longest is added to the front in its own place, and its width counts in the dues. `soIsOneOfALowerPriority` passes, and `overdueTasksHoldBackNoHigherPriority` guards against a full front. Under a cap that higher priorities fill it still waits, as a plain task of its priority would.

@@ -44,10 +44,11 @@ public final class Ring {
    *
    * @param usable those of their slots that its tasks can fill
    * @param slots all of theirs
+   * @param byDevices as many of those as their devices let its tasks fill
    * @param width the fewest slots that it takes on any of them
    * @param scarce it does not fit them all, or needs devices
    */
-  public record Fit(SlotSet usable, int peers, long slots, int width, boolean scarce) {
+  public record Fit(SlotSet usable, int peers, long slots, long byDevices, int width, boolean scarce) {
 
     public BitSet places() {
       return usable.places();
@@ -177,10 +178,19 @@ public final class Ring {
     return peer.labels().size() + peer.devices().size();
   }
 
+  private static long tasksByDevices(Shape shape, Member peer) {
+    long tasks = Integer.MAX_VALUE;
+    for (Map.Entry<String, Integer> need : shape.devices().entrySet()) {
+      tasks = Math.min(tasks, peer.devices().getOrDefault(need.getKey(), 0) / need.getValue());
+    }
+    return tasks;
+  }
+
   private Fit measure(Shape shape) {
     BitSet fitting = new BitSet();
     Map<SlotSet.Packing, BitSet> uneven = new LinkedHashMap<>();
     long fittingSlots = 0;
+    long byDevices = 0;
     int width = Integer.MAX_VALUE;
     for (int place = 0; place < peers.length; place++) {
       if (shape.fits(peers[place])) {
@@ -188,6 +198,7 @@ public final class Ring {
         fittingSlots += peers[place].slots();
         width = Math.min(width, shape.slotsOn(peers[place]));
         int here = shape.slotsOn(peers[place]);
+        byDevices += Math.min(peers[place].slots(), here * tasksByDevices(shape, peers[place]));
         if (peers[place].slots() % here > 0) {
           SlotSet.Packing packing = SlotSet.Packing.of(here, peers[place].slots());
           uneven.computeIfAbsent(packing, _ -> new BitSet()).set(place);
@@ -198,7 +209,8 @@ public final class Ring {
     return new Fit(
         new SlotSet(fitting, uneven),
         count,
-        fittingSlots,
+ fittingSlots,
+ byDevices,
         count == 0 ? shape.slots() : width,
         count < peers.length || !shape.devices().isEmpty());
   }

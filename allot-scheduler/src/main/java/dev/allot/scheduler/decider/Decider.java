@@ -524,7 +524,7 @@ final class Decider {
     List<ShapeQueue> waiting = tally.front;
     // A lane that finds no room goes by grants, which a congested shard does not get.
     boolean open =
-        waiting.stream().noneMatch(order::barred)
+        waiting.stream().noneMatch(queue -> order.barred(queue, _ -> true))
             && (part.report.congested()
                 || waiting.stream().allMatch(queue -> queue.search.obstacle() == null));
     Budgets.Slots slots = Budgets.Slots.NONE;
@@ -561,7 +561,8 @@ final class Decider {
 
   /** Whether no shard would send such a task there now. */
   private boolean avoids(ShapeQueue queue, PeerId worker) {
-    if (order.awaitsNews(queue, pool.peer(worker))) {
+    Member member = pool.peer(worker);
+    if (order.awaitsNews(queue, member) || (member != null && order.barred(queue, shape -> shape.fits(member)))) {
       return true;
     }
     for (PartState part : tally.parts.values()) {

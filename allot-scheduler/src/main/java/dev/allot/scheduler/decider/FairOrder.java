@@ -1,5 +1,8 @@
 package dev.allot.scheduler.decider;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import dev.allot.task.Shape;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
@@ -69,8 +72,7 @@ final class FairOrder {
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
 
-  /** A shape that has had no start for this long goes before its lane's others, once. */
-  private static final long OVERDUE_MS = 600_000;
+  
 
   final int lane;
   final LaneTally tally = new LaneTally();
@@ -103,6 +105,9 @@ final class FairOrder {
 
   /** Its due, without what it has inherited under a cap. */
   private double ownDue;
+
+  /** Its sure share of the slots of the peers that it fits, whatever their devices. */
+  private double sureSlots;
 
   FairOrder(
       int lane, PoolPicture pool, Loop loop, IntFunction<CapFamily> families, Runnable onWaking) {
@@ -166,6 +171,7 @@ final class FairOrder {
     long reach = 0;
     int widest = 0;
     boolean fluid = true;
+    double beyondDevices = 0;
     for (ShapeQueue queue : tally.queues) {
       demand += demandOf(queue);
       asked += queue.demand();
@@ -173,7 +179,14 @@ final class FairOrder {
       widest = Math.max(widest, queue.width());
       fluid &= queue.fluid();
       reach = Math.max(reach, queue.fit.slots());
+      if (queue.fit.byDevices() < queue.fit.slots()) {
+        double ofDevices = pool.sureShares(queue.fit.byDevices()).of(lane);
+        beyondDevices += Math.max(0, demandOf(queue) - ofDevices);
+      }
     }
+    // Where devices run out long before slots, a backlog would otherwise pass for a modest lane.
+    sureSlots = account.sure;
+    account.sure = beyondDevices > 0 ? Math.min(sureSlots, demand - beyondDevices) : sureSlots;
     entitlement =
         Math.max(
             pool.due(lane),
@@ -248,11 +261,8 @@ final class FairOrder {
         tally.queues.stream().anyMatch(queue -> !queue.slowable && queue.claimed > 0)
             || tally.parts.values().stream().anyMatch(part -> part.report.inTheWay());
     // What only makes up for its own wait is no loan.
-    debt.tick(
-        account,
-        tally.served,
-        holdsFast && pool.othersHeldUp(lane) && account.latelyShort <= 0,
-        loop.nowMs());
+    boolean borrows = holdsFast && tally.served > account.due && account.latelyShort <= 0;
+    debt.tick(account, tally.served, borrows ? pool.heldUpBeside(lane) : Set.of(), loop.nowMs());
   }
 
   /** Those of the shapes that could start, in the order of their turns. */
@@ -518,8 +528,13 @@ final class FairOrder {
         && (wastes || (!queue.fluid() && tally.claimed + queue.width() > account.sure));
   }
 
+  /** Whether its debt keeps such tasks off every peer that they fit. */
   boolean barred(ShapeQueue queue) {
-    return debt.bars(account.used(), queue.width(), account.due);
+    return barred(queue, shape -> pool.ring().fit(shape).usable().hasPlacesOf(queue.fit.usable()));
+  }
+
+  boolean barred(ShapeQueue queue, Predicate<Shape> couldGain) {
+    return debt.bars(account.used(), queue.width(), account.due, couldGain);
   }
 
   long roomInCaps(ShapeQueue queue) {
@@ -584,9 +599,9 @@ final class FairOrder {
       before += other.priority > queue.priority ? other.claimed : 0;
     }
     if (before >= account.due) {
-      return 0;
+      return queue == tally.overdue ? queue.width() : 0;
     }
-    boolean overdue = queue.grantable && loop.nowMs() - queue.waitsSinceMs >= OVERDUE_MS;
+    boolean overdue = queue.grantable && loop.nowMs() - queue.waitsSinceMs >= ShapeQueue.OVERDUE_MS;
     return outranks ? demandOf(queue) : overdue ? queue.width() : 0;
   }
 
@@ -656,7 +671,7 @@ final class FairOrder {
                 Math.min(Math.round(wanted), queue.tasks * queue.width()),
                 queue.width(),
                 Integer.MAX_VALUE),
-        !queue.slowable || demand <= account.sure,
+        !queue.slowable || demand <= sureSlots,
         owed && queue.search.obstacle() != null,
         queue.usualMs,
         queue.peakMb);
@@ -665,7 +680,7 @@ final class FairOrder {
   Standing standing(double more) {
     return new Standing(
         account.weight(more),
-        !settings.slowable() || demand <= account.sure,
+        !settings.slowable() || demand <= sureSlots,
         account.modest,
         account.paysFloor(more),
         0);

@@ -1,5 +1,10 @@
 package dev.allot.scheduler.decider;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import dev.allot.task.Shape;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.scheduler.Shares;
 
@@ -17,6 +22,11 @@ final class LaneDebt {
   /** A debt that nobody comes to collect is forgotten in about this time. */
   private static final double FADES_MS = 3_600_000;
 
+  private static final int MOST_SHAPES = 8;
+
+  /** How much of the debt arose while tasks of each shape waited. Plain tasks fit any peer. */
+  private final Map<Shape, Double> owedToMs = new LinkedHashMap<>();
+
   private double owedMs;
   private double ownShare = Double.POSITIVE_INFINITY;
   private long ownShareAtMs;
@@ -25,19 +35,32 @@ final class LaneDebt {
   /** A new decider takes up the debt that the last one gossiped. */
   LaneDebt(double owedMs) {
     this.owedMs = owedMs;
+    owedToMs.put(Shape.PLAIN, owedMs);
   }
 
   double owedMs() {
     return owedMs;
   }
 
-  /** {@code stuck} says that another lane waits, and that this one's tasks cannot make way. */
-  void tick(LaneAccount account, double served, boolean stuck, long nowMs) {
+  /** {@code heldUp} has the shapes of other lanes that wait, if this one's cannot make way. */
+  void tick(LaneAccount account, double served, Set<Shape> heldUp, long nowMs) {
     double elapsedMs = countedAtMs == 0 ? 0 : (double) (nowMs - countedAtMs);
     countedAtMs = nowMs;
     double over = served - account.due;
-    owedMs = Math.max(0, owedMs + (stuck || over < 0 ? over * elapsedMs : 0));
-    owedMs *= Math.max(0, 1 - elapsedMs / FADES_MS);
+    if (over > 0 && !heldUp.isEmpty()) {
+      owedMs += over * elapsedMs;
+      heldUp.stream()
+          .map(shape -> owedToMs.containsKey(shape) || owedToMs.size() < MOST_SHAPES ? shape : Shape.PLAIN)
+          .distinct()
+          .forEach(shape -> owedToMs.merge(shape, over * elapsedMs, Double::sum));
+    }
+    if (owedMs > 0) {
+      double left =
+          Math.clamp(1 + over * elapsedMs / owedMs, 0, 1) * Math.max(0, 1 - elapsedMs / FADES_MS);
+      owedMs *= left;
+      owedToMs.replaceAll((_, ms) -> ms * left);
+      owedToMs.values().removeIf(ms -> ms < 1);
+    }
     if (nowMs - ownShareAtMs > REMEMBERED_MS) {
       ownShare = Double.POSITIVE_INFINITY;
     }
@@ -47,10 +70,20 @@ final class LaneDebt {
     }
   }
 
-  /** Whether the lane must not start a task of this width while it holds so much. */
-  boolean bars(double held, int width, double due) {
-    return owedMs > OVERLOOKED_MS * Math.max(ownShare, width)
+  /**
+   * Whether the lane must not start a task of this width while it holds so much.
+   *
+   * @param couldGain whether tasks of a shape could use the room that it would leave
+   */
+  boolean bars(double held, int width, double due, Predicate<Shape> couldGain) {
+    double overlookedMs = OVERLOOKED_MS * Math.max(ownShare, width);
+    return owedMs > overlookedMs
         && held >= Math.min(ownShare, due) - Shares.ROUNDING
-        && held + width > ownShare;
+        && held + width > ownShare
+        && owedToMs.entrySet().stream()
+                .filter(each -> couldGain.test(each.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .sum()
+            > overlookedMs;
   }
 }

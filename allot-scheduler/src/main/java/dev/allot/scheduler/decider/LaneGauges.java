@@ -82,7 +82,7 @@ final class LaneGauges {
         stalled ? wallMs - movedAtMs : 0,
         starts,
         (float) order.debt.owedMs(),
-        tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue)),
+        tally.queues.stream().anyMatch(queue -> queue.tasks > 0 && order.barred(queue, _ -> true)),
         heldUpSinceMs <= wallMs - HELD_UP_AFTER_MS ? blocked : List.of(),
         evictions.report(tally, account.due, loop.nowMs()));
   }

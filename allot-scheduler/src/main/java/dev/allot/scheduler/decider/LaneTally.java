@@ -55,6 +55,10 @@ final class LaneTally {
   /** What it last counted by; null if a part has changed since. Each view has a new ring. */
   private @Nullable Ring countedOn;
 
+  /** See {@link #findOverdue}. */
+  @Nullable ShapeQueue overdue;
+
+
   boolean post(PeerId from, PartReport report, long nowMs) {
     countedOn = null;
     PartState part = parts.get(report.shard());
@@ -146,13 +150,36 @@ final class LaneTally {
       neverSlowedClaimed += queue.shape.neverSlowed() ? queue.claimed : 0;
     }
     queues.sort(ShapeQueue.TURNS);
+    overdue = findOverdue(nowMs);
     chooseFront();
+  }
+
+  /**
+   * The shape that higher priorities have passed for too long, though they do not need its scarce
+   * peers. It keeps its place in the lane, so it holds none of them back.
+   */
+  private @Nullable ShapeQueue findOverdue(long nowMs) {
+    ShapeQueue oldest = null;
+    for (ShapeQueue queue : queues) {
+      if (queue.grantable
+          && queue.fit.scarce()
+          && nowMs - queue.waitsSinceMs >= ShapeQueue.OVERDUE_MS
+          && (oldest == null || queue.waitsSinceMs < oldest.waitsSinceMs)
+          && queues.stream().anyMatch(other -> other.tasks > 0 && other.priority > queue.priority)
+          && queues.stream().noneMatch(other -> other.outranksOnPeersOf(queue))) {
+        oldest = queue;
+      }
+    }
+    return oldest;
   }
 
   private void chooseFront() {
     front.clear();
     for (ShapeQueue queue : queues) {
-      if (queue.tasks > 0 && (front.size() < LEAST_IN_FRONT || addsToFront(queue))) {
+      if (queue == overdue) {
+        queue.first = true;
+        front.add(queue);
+      } else if (queue.tasks > 0 && (front.size() < LEAST_IN_FRONT || addsToFront(queue))) {
         front.add(queue);
       } else {
         queue.grantable = false;
@@ -170,7 +197,7 @@ final class LaneTally {
         return false;
       }
     }
-    if (front.size() == MOST_IN_FRONT && queue.needsNoMoreThan(front.getLast())) {
+    if (front.size() == MOST_IN_FRONT && front.getLast() != overdue && queue.needsNoMoreThan(front.getLast())) {
       front.removeLast().grantable = false;
     }
     return front.size() < MOST_IN_FRONT;

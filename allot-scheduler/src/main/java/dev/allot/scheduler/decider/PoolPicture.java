@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -61,7 +63,7 @@ public final class PoolPicture implements LaneReadings {
   private Shares duesWithClosed;
   private double[] starts;
   private double[] entitlements;
-  private long heldUpLanes;
+  private List<LaneReport> heldUp = List.of();
   private double slotsMeanwhile;
   private double driftMs;
   private double commonLagMs;
@@ -134,7 +136,7 @@ public final class PoolPicture implements LaneReadings {
     starts = StartDivision.of(tree, lanes, slots);
     entitlements = new double[lanes.length];
     Arrays.fill(entitlements, Double.NaN);
-    heldUpLanes = heard.stream().filter(LaneReport::lacksRoom).count();
+    heldUp = heard.stream().filter(LaneReport::lacksRoom).toList();
     anyEvictable = heard.stream().anyMatch(report -> report.evictable() != null);
     anyOverserved = heard.stream().anyMatch(LaneReport::overserved);
     measureDrift();
@@ -340,9 +342,16 @@ public final class PoolPicture implements LaneReadings {
     return slotsMeanwhile;
   }
 
-  /** Whether another lane is under its due, and cannot start its next task. */
-  boolean othersHeldUp(int lane) {
-    return heldUpLanes > (of(lane).lacksRoom() ? 1 : 0);
+  /** The shapes that other lanes cannot start, though they are under their dues. */
+  Set<Shape> heldUpBeside(int lane) {
+    Set<Shape> shapes = new LinkedHashSet<>();
+    for (LaneReport report : heldUp) {
+      if (report.lane() != lane) {
+        // A cap's permits are taken on any peer.
+        report.blocked().forEach(each -> shapes.add(each.obstacle() == Obstacle.CAP ? Shape.PLAIN : each.shape()));
+      }
+    }
+    return shapes;
   }
 
   /** How far the lanes that slowing evens out are behind, on average. */

@@ -13,6 +13,9 @@ final class ShapeQueue {
           .reversed()
           .thenComparingLong(queue -> queue.waitsSinceMs);
 
+  /** A shape that has had no start for this long goes before its lane's others, once. */
+  static final long OVERDUE_MS = 600_000;
+
   final Shape shape;
   final RoomSearch search = new RoomSearch();
 
@@ -88,6 +91,13 @@ final class ShapeQueue {
         && (!shape.neverSlowed() || other.shape.neverSlowed())
         && shape.findsDevicesIn(other.shape.devices())
         && fit.usable().hasPlacesOf(other.fit.usable());
+  }
+
+  boolean outranksOnPeersOf(ShapeQueue other) {
+    return tasks > 0
+        && priority > other.priority
+        && fit.scarce()
+        && fit.places().intersects(other.fit.places());
   }
 
   Kind kind() {

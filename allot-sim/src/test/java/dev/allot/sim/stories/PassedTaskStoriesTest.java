@@ -68,13 +68,40 @@ class PassedTaskStoriesTest {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail("the rule of ten minutes is skipped while a higher priority fills the lane's due")
+  
   void soIsOneOfALowerPriority() {
     tasks.backlog(2_500, GpuTasks.of("other", 1, 1));
     tasks.backlog(9_000, GpuTasks.of("own", 1, 0).memoryMb(200).priority(5));
     stage.world.runForMs(10_000);
 
     assertStartsWithin(630_000, GpuTasks.of("own", 1, 1));
+  }
+
+  @Test
+  @Tag("sweep")
+  void soIsOneBehindManySizesOfAHigherPriority() {
+    tasks.backlog(2_500, GpuTasks.of("other", 1, 1));
+    for (int size = 1; size <= 6; size++) {
+      tasks.backlog(1_500, GpuTasks.of("own", 1, 0).memoryMb(100 * size).priority(5));
+    }
+    stage.world.runForMs(10_000);
+
+    assertStartsWithin(630_000, GpuTasks.of("own", 1, 1));
+  }
+
+  @Test
+  @Tag("sweep")
+  void overdueTasksHoldBackNoHigherPriority() {
+    tasks.backlog(8, GpuTasks.of("other", 1, 1).sleepMs(3_600_000L));
+    stage.world.runForMs(5_000);
+    for (int size = 1; size <= 18; size++) {
+      tasks.backlog(1, GpuTasks.of("own", 8, 1).memoryMb(100 * size));
+    }
+    tasks.backlog(9_000, GpuTasks.of("own", 1, 0).priority(5));
+    stage.world.runForMs(630_000);
+
+    assertThat(stage.slotsUsed(20_000, "own")).isGreaterThan(23);
+    assertStartsWithin(5_000, GpuTasks.of("own", 1, 0).memoryMb(50).priority(10));
   }
 
   @Test
