@@ -11,7 +11,9 @@ A machine that lacks a mount fails tasks in milliseconds, so it always has free 
 | Suspicion | Six quick failures in a row, of three teams. | `Sickness` |
 | A team | The lane of the task's token, or for the admin the topmost lane. A branch within another is the same team. | `Teams` |
 | Clearing | A command that began after the first failure succeeds, or runs for twice the longest failure and 1 s. The lanes that failed then do not count until they succeed there. | `Sickness` |
-| Trials | Two turns, whose pauses double from 2 to 60 s. One is kept for teams that have not failed there. In the other, those that failed least come first. | `Trials` |
+| Track record | Each owner notes how each lane's commands fare on all its shards, and says so in the assignment: they work, they fail anywhere, or it does not know. | `TrackRecords` |
+| Trials | Each team that has not failed there gets one, half a second apart. If that lane works elsewhere, the next waits 8 s, which doubles up to 60. Teams that have failed come last. | `Trials` |
+| Nobody to blame | A lane that has failed on another worker is not held back while the latest command has failed on over half of the pool's slots. | `TrackRecords` |
 | Offers | A suspect's offers name the lanes that it would refuse. That needs level 7, so suspicion does too. | `Occupancy.refusedLanes` |
 | A new worker | If its first commands are of three teams, it starts six, until one succeeds or lasts 1 s. | `Sickness.awaitsFirstWitness` |
 | `--health-check` | A failed command gives up its slot, and its report waits for a check that begins after it. If that fails, the outcome is `PEER_FAULT`. | `exec.health`, `ProcessRunner.blame` |
@@ -19,24 +21,37 @@ A machine that lacks a mount fails tasks in milliseconds, so it always has free 
 
 ## Numbers
 
-| Failed of 600 | 0.8.0 | An earlier patch | Now |
-| --- | --- | --- | --- |
-| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | 15 and 13, and named |
-| Simulated, three choices of the sick worker | 504 | | 11 each, and named |
+| Failed of 600 | 0.8.0 | An earlier patch | The worker judges alone | With track records |
+| --- | --- | --- | --- | --- |
+| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | 15 and 13 | REAL |
+| Simulated, by the choice of the sick worker | 504 | | 11 | 9 to 15 |
 
-In the simulator, a worker that fell sick under load failed 14 tasks. A fault of all seven workers for 300 s cost 161 of a backlog of 1,000, and the pool was full again within 70 s of the mend.
-
-The real runs shared four busy cores with a build. The target is only just met, and each further trial in a longer run adds a failure.
+In the simulator, a worker that fell sick under load failed 9 tasks, and two sick workers together 19. One beside a team that fails everywhere failed 11. Beside tasks of an hour, one failed 25 in ten minutes, as each further trial adds a failure. The target is only just met.
 
 With a health check on four real peers, one of which lost its file, all of 100 tasks succeeded, nine of them in a second attempt. The status gave the check's line, and the peer had its full part again 12 s after the mend. With stand-in GPUs, of which one was closed to tasks, none of 60 tasks failed, where 5 or 6 had.
 
 The price is paid when several teams fail everywhere and nothing else runs, so that all workers are suspects. A sound team that then arrives fills the simulated pool after this time:
 
-| Failing teams, with 3,000 tasks in all | 1 | 2 | 3 | 5 | 8 | 20 |
-| --- | --- | --- | --- | --- | --- | --- |
-| Seconds | 0.01 | 1.5 | 1.5 | 3.3 | 11 | over 200 |
+| Failing teams, with 3,000 tasks in all | 3 | 5 | 8 | 20 | 59 |
+| --- | --- | --- | --- | --- | --- |
+| The worker judges alone, in seconds | 1.5 | 3.3 | 11 | over 200 | |
+| With track records, within | 3 | 8 | 15 | 15 | 32 |
 
-The parts were not measured one by one, except as told below. The 1.5 s of two teams, which make no suspect, were not traced; the likely cause is the new worker's limit, as the sound team is the third.
+The second row has the stories' bounds, and not the times themselves. The 3,000 failing tasks now end within 20 s. Before, each worker ran one or two a minute.
+
+## Why the worker cannot judge alone
+
+A sick worker among 60 sound teams sees what a sound worker sees among 20 failing teams and one sound one: every team that it tries fails. To spare the first pool it must stop trying, and to serve the second it must go on. We reasoned through these ways of telling it, and built the last two together.
+
+| Evidence | Where it goes wrong |
+| --- | --- |
+| The lane has failed on another worker | Sickness comes by the rack, and two sick workers vouch for each other. |
+| Most workers that lately started something failed it | In a pool of long tasks, the two new sick workers are the only ones that start anything. |
+| Report a suspect's failures as its own fault, so that they run again | A false suspicion would run a task twice. |
+| The lane works elsewhere | Alone, it leaves failing backlogs at one task a minute for each worker. A success from before a common outage also misleads, so it counts for 30 s only while other workers fail too. |
+| Over half of the pool fails, as Envoy caps its ejections | Alone, it lets a trickle of failing teams keep half of the pool under suspicion. |
+
+With a first pause of 4 s, one of three choices of the sick worker failed 16 tasks, so the pause is 8 s. We gave up one property: a fault of the whole pool now fails the backlog, as in 0.8.0. Only a health check can tell that from failing tasks.
 
 ## What failed, and what was passed over
 
@@ -51,7 +66,7 @@ The parts were not measured one by one, except as told below. The 1.5 s of two t
 
 ## What is missing, and where to go on
 
-1. **Many failing teams look like a sick machine.** With 20 of them and no sound task running, a sound team waits for minutes, and the failing backlogs end at one or two tasks a minute for each worker. Every worker is named meanwhile. One worker cannot tell the cases apart. The pool could: owners know whether a lane succeeds elsewhere, and could say so in the `Assignment`, so that only such lanes' failures count. That should replace most of `Trials`.
+1. **Where no owner knows how a lane fares,** a sick worker fails one task of each team before it slows down.
 2. **A machine that is sick for only some teams** is cleared by the others' tasks, and then excuses the failing lanes. So is one whose tasks hang, or spend long fetching an image or files. A pool with under three teams never suspects a worker, nor does one where the admin sends all tasks under one topmost lane. Only `--health-check` helps in these cases.
 3. **A worker that falls sick while idle** can fail a task in each slot at once, since only a new one holds back. Suspicion is also forgotten at a restart, and after ten minutes without a failure.
 4. **Shares count the slots of a suspect,** and of a peer that fails its check, as they do for a peer that cannot launch. `allot why` does not name the cause. An eviction can still be ordered on a suspect for a task that it then refuses.

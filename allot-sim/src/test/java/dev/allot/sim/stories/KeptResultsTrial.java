@@ -57,7 +57,8 @@ public final class KeptResultsTrial {
     Lanes lanes = new Lanes(Map.of("a", Stage.lane(1)), RETENTION_MS + "ms");
     stage.<Lanes>call((api, reply) -> api.setLanes(lanes, reply));
     for (int job = 0; job < 6; job++) {
-      send("j" + "0".repeat(job), job == 0 || dice.chance(0.6));
+      // The first is always followed, and the second always outlasts its results with no follower.
+      send("j" + "0".repeat(job), job == 0 || (job > 1 && dice.chance(0.6)), job == 1 || dice.chance(0.5));
     }
     ViewCheck views = new ViewCheck(_ -> {});
     views.succeed(stage.view());
@@ -87,7 +88,7 @@ public final class KeptResultsTrial {
     assertThat(kept(stage, null)).as("rows after the last task").isEmpty();
   }
 
-  private void send(String job, boolean followed) {
+  private void send(String job, boolean followed, boolean endless) {
     List<TaskRequest> tasks = new ArrayList<>();
     Set<Long> items = new TreeSet<>();
     for (long item = dice.logBetween(1, 30); item > 0; item--) {
@@ -103,8 +104,8 @@ public final class KeptResultsTrial {
         items.add(item);
       }
     }
-    if (dice.chance(0.5)) {
-      // It keeps the job's record, as the next task of a job that is extended for ever does.
+    if (endless) {
+ // It keeps the job's record, as the next task of a job that is extended for ever does.
       TaskRequest.Builder last = TaskRequest.builder("a").job(job).key(job + ":0");
       waiting.addAll(stage.submit(List.of(last.sleepMs(1L).needs(List.of("absent")).build())));
     }
