@@ -9,7 +9,7 @@ A machine that lacks a mount fails tasks in milliseconds, so it always has free 
 | Part | Rule | Where |
 | --- | --- | --- |
 | Suspicion | Six quick failures in a row, of three teams. | `Sickness` |
-| A team | The lane of the task's token, or for the admin the topmost lane. A branch within another is the same team. | `Teams` |
+| A team | The lane of the task's token, or for the admin the topmost lane. A branch within another is the same team. | `TeamNames` |
 | Clearing | A command that began after the first failure succeeds, or runs for twice the longest failure and 1 s. The lanes that failed then do not count until they succeed there. | `Sickness` |
 | Track record | Each owner notes how each lane's commands fare on all its shards, and says so in the assignment: they work, they fail anywhere, or it does not know. | `TrackRecords` |
 | Trials | Each team that has not failed there gets one, half a second apart. If that lane works elsewhere, the next waits 8 s, which doubles up to 60. Teams that have failed come last. | `Trials` |

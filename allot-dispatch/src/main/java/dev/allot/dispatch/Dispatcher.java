@@ -2,7 +2,6 @@ package dev.allot.dispatch;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.shard.claim.TrackRecords;
 import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
@@ -11,6 +10,7 @@ import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.shard.Shard;
+import dev.allot.shard.claim.TrackRecords;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.store.Pace;
 import dev.allot.task.OwnerMessage;

@@ -48,7 +48,8 @@ public final class Ring {
    * @param width the fewest slots that it takes on any of them
    * @param scarce it does not fit them all, or needs devices
    */
-  public record Fit(SlotSet usable, int peers, long slots, long byDevices, int width, boolean scarce) {
+  public record Fit(
+      SlotSet usable, int peers, long slots, long byDevices, int width, boolean scarce) {
 
     public BitSet places() {
       return usable.places();
@@ -209,8 +210,8 @@ public final class Ring {
     return new Fit(
         new SlotSet(fitting, uneven),
         count,
- fittingSlots,
- byDevices,
+        fittingSlots,
+        byDevices,
         count == 0 ? shape.slots() : width,
         count < peers.length || !shape.devices().isEmpty());
   }

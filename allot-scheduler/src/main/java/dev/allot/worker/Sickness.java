@@ -1,11 +1,11 @@
 package dev.allot.worker;
 
-import dev.allot.task.TrackRecord;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.routing.Router;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
+import dev.allot.task.TrackRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Sickness {
   private static final int FAILURES = 6;
   private static final int TEAMS = 3;
-
-  
 
   /** A witness has run for twice as long as any of the failures, and this much more. */
   private static final long MARGIN_MS = 1_000;
@@ -104,7 +102,7 @@ final class Sickness {
       return false;
     }
     Stream<String> running = candidates.stream().map(each -> teamOf(each.assignment));
-    return Teams.count(Stream.concat(failuresByTeam.keySet().stream(), running)) >= TEAMS;
+    return TeamNames.count(Stream.concat(failuresByTeam.keySet().stream(), running)) >= TEAMS;
   }
 
   void starts(Execution execution) {
@@ -126,7 +124,7 @@ final class Sickness {
     if (outcome.kind() != Outcome.Kind.RAN || task.spec().process().isSleep()) {
       return;
     }
-    
+
     if (outcome.ending() == Task.State.SUCCEEDED) {
       if (candidate) {
         clear();
@@ -148,7 +146,7 @@ final class Sickness {
     if (trials == null
         && router.view().level() >= 7
         && failures >= FAILURES
-        && Teams.count(failuresByTeam.keySet().stream()) >= TEAMS) {
+        && TeamNames.count(failuresByTeam.keySet().stream()) >= TEAMS) {
       trials = new Trials(context.loop(), failuresByTeam);
       context.trace().log(TROUBLE);
     }
@@ -184,7 +182,7 @@ final class Sickness {
   }
 
   private String teamOf(Assignment task) {
-    return Teams.of(task.spec(), router.view().poolConfig());
+    return TeamNames.of(task.spec(), router.view().poolConfig());
   }
 
   @Nullable String trouble() {

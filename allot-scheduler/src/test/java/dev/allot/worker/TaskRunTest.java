@@ -349,12 +349,12 @@ class TaskRunTest {
         0,
         false,
         0,
- false,
- null,
- null);
- }
+        false,
+        null,
+        null);
+  }
 
- private Context context() {
+  private Context context() {
     return new Context(
         new PeerId(1),
         loop,

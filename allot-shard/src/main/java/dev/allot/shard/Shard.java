@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.shard.claim.TrackRecords;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -18,6 +17,7 @@ import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.shard.claim.Adoptions;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Claims;
+import dev.allot.shard.claim.TrackRecords;
 import dev.allot.shard.claim.WorkerOrders;
 import dev.allot.shard.cleanup.DeadLanes;
 import dev.allot.shard.cleanup.Expiry;
@@ -99,7 +99,14 @@ public final class Shard {
   private long savedFirstBlock;
 
   /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
-  public Shard(int id, ShardLog log, Context context, Router router, Pace pace, TrackRecords trackRecords, Runnable onChange) {
+  public Shard(
+      int id,
+      ShardLog log,
+      Context context,
+      Router router,
+      Pace pace,
+      TrackRecords trackRecords,
+      Runnable onChange) {
     this.id = id;
     this.log = log;
     this.context = context;
@@ -133,7 +140,8 @@ public final class Shard {
     outbox = new WorkerOrders(id, batch, router, onChange, this::takeBack, loop);
     waitHistory = new WaitHistory(state, batch);
     history = new UsageHistory(state, batch, loop.wallMs());
-    claims = new Claims(state, backlog, results, history, outbox, trackRecords, router, onChange, loop);
+    claims =
+        new Claims(state, backlog, results, history, outbox, trackRecords, router, onChange, loop);
     Cancellations cancellations =
         new Cancellations(state, batch, backlog, claims, results, pace, loop);
     jobs =

@@ -562,7 +562,8 @@ final class Decider {
   /** Whether no shard would send such a task there now. */
   private boolean avoids(ShapeQueue queue, PeerId worker) {
     Member member = pool.peer(worker);
-    if (order.awaitsNews(queue, member) || (member != null && order.barred(queue, shape -> shape.fits(member)))) {
+    if (order.awaitsNews(queue, member)
+        || (member != null && order.barred(queue, shape -> shape.fits(member)))) {
       return true;
     }
     for (PartState part : tally.parts.values()) {

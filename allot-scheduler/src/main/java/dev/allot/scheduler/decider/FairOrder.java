@@ -1,8 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import dev.allot.task.Shape;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
@@ -10,11 +7,14 @@ import dev.allot.scheduler.Scarcity;
 import dev.allot.task.Bid;
 import dev.allot.task.Obstacle;
 import dev.allot.task.Occupancy;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +71,6 @@ final class FairOrder {
 
   /** Keeps a deadline within its class. */
   private static final double MOST_FILL = 100;
-
-  
 
   final int lane;
   final LaneTally tally = new LaneTally();

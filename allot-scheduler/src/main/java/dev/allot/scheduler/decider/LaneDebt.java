@@ -1,12 +1,12 @@
 package dev.allot.scheduler.decider;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import dev.allot.task.Shape;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.scheduler.Shares;
+import dev.allot.task.Shape;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The slot-time that a lane has had beyond its due, on loans that could not be called. A debtor
@@ -50,7 +50,11 @@ final class LaneDebt {
     if (over > 0 && !heldUp.isEmpty()) {
       owedMs += over * elapsedMs;
       heldUp.stream()
-          .map(shape -> owedToMs.containsKey(shape) || owedToMs.size() < MOST_SHAPES ? shape : Shape.PLAIN)
+          .map(
+              shape ->
+                  owedToMs.containsKey(shape) || owedToMs.size() < MOST_SHAPES
+                      ? shape
+                      : Shape.PLAIN)
           .distinct()
           .forEach(shape -> owedToMs.merge(shape, over * elapsedMs, Double::sum));
     }

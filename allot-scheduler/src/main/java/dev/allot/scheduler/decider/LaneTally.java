@@ -58,7 +58,6 @@ final class LaneTally {
   /** See {@link #findOverdue}. */
   @Nullable ShapeQueue overdue;
 
-
   boolean post(PeerId from, PartReport report, long nowMs) {
     countedOn = null;
     PartState part = parts.get(report.shard());
@@ -197,7 +196,9 @@ final class LaneTally {
         return false;
       }
     }
-    if (front.size() == MOST_IN_FRONT && front.getLast() != overdue && queue.needsNoMoreThan(front.getLast())) {
+    if (front.size() == MOST_IN_FRONT
+        && front.getLast() != overdue
+        && queue.needsNoMoreThan(front.getLast())) {
       front.removeLast().grantable = false;
     }
     return front.size() < MOST_IN_FRONT;

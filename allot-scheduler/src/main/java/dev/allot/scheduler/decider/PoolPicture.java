@@ -1,7 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -21,8 +19,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -348,7 +348,10 @@ public final class PoolPicture implements LaneReadings {
     for (LaneReport report : heldUp) {
       if (report.lane() != lane) {
         // A cap's permits are taken on any peer.
-        report.blocked().forEach(each -> shapes.add(each.obstacle() == Obstacle.CAP ? Shape.PLAIN : each.shape()));
+        report
+            .blocked()
+            .forEach(
+                each -> shapes.add(each.obstacle() == Obstacle.CAP ? Shape.PLAIN : each.shape()));
       }
     }
     return shapes;

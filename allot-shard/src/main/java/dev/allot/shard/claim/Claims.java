@@ -155,7 +155,8 @@ public final class Claims {
             state.attemptsSkippedBy(task.ref()),
             task.spec().process().isSleep() || router.view().level() < 7
                 ? null
-                : trackRecords.granted(queue.lanePart.lane(), state.shard, claim.number(), worker)));
+                : trackRecords.granted(
+                    queue.lanePart.lane(), state.shard, claim.number(), worker)));
     if (task.spec().policy().runsAtMostOnce() && state.mayHaveForgottenRunOf(task.ref())) {
       // It has no allowance, so it cannot start, and its worker's answer frees the slots.
       Claim stopping = claim.stopped();

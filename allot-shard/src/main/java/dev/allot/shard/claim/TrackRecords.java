@@ -2,14 +2,14 @@ package dev.allot.shard.claim;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.shard.model.Claim;
-import dev.allot.view.Member;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import dev.allot.shard.model.Claim;
 import dev.allot.task.Outcome;
 import dev.allot.task.TrackRecord;
+import dev.allot.view.Member;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,7 +43,6 @@ public final class TrackRecords {
 
   private record Failure(long atMs, int workerSlots) {}
 
-
   private record Grant(int shard, long claim) {}
 
   private static final class History {
@@ -70,8 +69,6 @@ public final class TrackRecords {
     this.router = router;
   }
 
-  
-
   /** Notes the grant of a command, and answers what its worker should know, if anything. */
   @Nullable TrackRecord granted(int lane, int shard, long claim, PeerId worker) {
     long nowMs = loop.nowMs();
@@ -80,15 +77,19 @@ public final class TrackRecords {
     if (history.watchedSinceMs.size() < WATCHED_PER_LANE) {
       history.watchedSinceMs.put(new Grant(shard, claim), nowMs);
     }
-    while (!failing.isEmpty() && nowMs - failing.firstEntry().getValue().atMs() > FAILING_FOR_MS) { acquit(failing.firstEntry().getKey());
+    while (!failing.isEmpty() && nowMs - failing.firstEntry().getValue().atMs() > FAILING_FOR_MS) {
+      acquit(failing.firstEntry().getKey());
     }
     int others = failing.size() - (failing.containsKey(worker) ? 1 : 0);
     if (history.workedAtMs > history.failedAtMs) {
       return others == 0 || nowMs - history.workedAtMs < FRESH_MS ? TrackRecord.WORKS : null;
     }
     boolean alone = slotsOf(worker) == router.view().slots();
-    boolean failedElsewhere = history.failedOn != null && (alone || !worker.equals(history.failedOn));
-    return failedElsewhere && 2 * failingSlots > router.view().slots() ? TrackRecord.FAILS_ANYWHERE : null;
+    boolean failedElsewhere =
+        history.failedOn != null && (alone || !worker.equals(history.failedOn));
+    return failedElsewhere && 2 * failingSlots > router.view().slots()
+        ? TrackRecord.FAILS_ANYWHERE
+        : null;
   }
 
   void ended(int lane, int shard, Claim claim, Outcome outcome) {

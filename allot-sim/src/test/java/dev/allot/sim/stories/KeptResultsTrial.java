@@ -58,7 +58,10 @@ public final class KeptResultsTrial {
     stage.<Lanes>call((api, reply) -> api.setLanes(lanes, reply));
     for (int job = 0; job < 6; job++) {
       // The first is always followed, and the second always outlasts its results with no follower.
-      send("j" + "0".repeat(job), job == 0 || (job > 1 && dice.chance(0.6)), job == 1 || dice.chance(0.5));
+      send(
+          "j" + "0".repeat(job),
+          job == 0 || (job > 1 && dice.chance(0.6)),
+          job == 1 || dice.chance(0.5));
     }
     ViewCheck views = new ViewCheck(_ -> {});
     views.succeed(stage.view());
@@ -83,7 +86,8 @@ public final class KeptResultsTrial {
     assertThat(kept(stage, null)).hasSize(successes.values().stream().mapToInt(Set::size).sum());
 
     // A sealed job keeps its rows while it lasts, as a further follower may be on its way.
-    Iterables.concat(takers, waiting).forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
+    Iterables.concat(takers, waiting)
+        .forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
     stage.world.runForMs(6 * RETENTION_MS);
     assertThat(kept(stage, null)).as("rows after the last task").isEmpty();
   }
@@ -105,7 +109,7 @@ public final class KeptResultsTrial {
       }
     }
     if (endless) {
- // It keeps the job's record, as the next task of a job that is extended for ever does.
+      // It keeps the job's record, as the next task of a job that is extended for ever does.
       TaskRequest.Builder last = TaskRequest.builder("a").job(job).key(job + ":0");
       waiting.addAll(stage.submit(List.of(last.sleepMs(1L).needs(List.of("absent")).build())));
     }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task starts in the end, whatever other shapes its own lane has a backlog of. */
 class PassedTaskStoriesTest {
@@ -68,7 +67,6 @@ class PassedTaskStoriesTest {
 
   @Test
   @Tag("sweep")
-  
   void soIsOneOfALowerPriority() {
     tasks.backlog(2_500, GpuTasks.of("other", 1, 1));
     tasks.backlog(9_000, GpuTasks.of("own", 1, 0).memoryMb(200).priority(5));

@@ -236,7 +236,6 @@ class SickWorkerStoriesTest {
 
     assertThat(stage.slotsUsed(1_000, _ -> true)).isGreaterThan(6.8 * SLOTS);
     assertThat(troubles()).isEmpty();
-    
   }
 
   @Test

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Tells teams apart. One may have many lanes and many tokens, so it is a branch of the tree. */
-final class Teams {
-  private Teams() {}
+final class TeamNames {
+  private TeamNames() {}
 
   /** The lane of the task's token. For the admin, or a token that is gone, it is the topmost. */
   static String of(TaskSpec task, PoolConfig config) {
