@@ -15,5 +15,10 @@
       <artifactId>allot-model</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.allot</groupId>
+      <artifactId>allot-slurm</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

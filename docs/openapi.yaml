@@ -1499,11 +1499,12 @@ components:
         position: {type: integer, description: "Its place in its job, if its request gave one."}
         job_id: {type: integer, description: The id of its job.}
         tags: {type: object, additionalProperties: {type: string}, description: Those of its request.}
-        cpu_ms: {type: integer, description: "The CPU time of a running command so far. This and the next four are given only where one task is read with no `wait`, and its peer answers within 0.5 s."}
+        cpu_ms: {type: integer, description: "The CPU time of a running command so far. This and the next five are given only where one task is read with no `wait`, and its peer answers within 0.5 s."}
         memory_mb: {type: integer, description: "What it holds now, without caches."}
         peak_memory_mb: {type: integer, description: The most that it was seen to hold.}
         slots: {type: integer, description: Those that it takes on its peer.}
         memory_limit_mb: {type: integer, description: Its limit there.}
+        steps: {$ref: "#/components/schemas/Result/properties/steps"}
         send: {type: array, items: {type: string}, description: "As in its request, and the set that holds its image, while it is unfinished."}
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "As in its request, while it is unfinished."}
     JobInput:
@@ -1591,6 +1592,20 @@ components:
         output_lost: {type: boolean, description: "It started, and the result lacks what it printed. Its peer may still have that."}
         long_output: {$ref: "#/components/schemas/LongOutput"}
         long_stderr: {$ref: "#/components/schemas/LongOutput"}
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}, description: "Up to 64 steps of a Slurm job. If there were more, the latest successes are left out."}
+    Step:
+      type: object
+      description: One call of `srun` in a Slurm job.
+      required: [number, name, ranks, cpus, started_at_ms]
+      properties:
+        number: {type: integer}
+        name: {type: string}
+        ranks: {type: integer}
+        cpus: {type: integer}
+        started_at_ms: {type: integer, format: int64}
+        finished_at_ms: {type: integer, format: int64, description: "Missing while it runs, or if it ended with its job."}
+        exit_code: {type: integer, description: The highest of its ranks. Missing unless they ended by themselves.}
+        cpu_ms: {type: integer, format: int64, description: Given once it has ended.}
     LongOutput:
       type: object
       description: A stream that the result does not hold whole, as it is too long or is not text.

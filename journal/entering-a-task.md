@@ -44,6 +44,7 @@ Workers will stop serving HTTP, so the stream must use the port for peers.
 
 - **Input has credit, and output has none.** With TCP alone, a command that reads nothing would keep a signal, and the client's death, stuck behind its input.
 - **Nothing runs until the client's first frame,** so the usual retries over several peers cannot run a command twice. They can leave two audit entries.
+- **A signal could overtake the news of the start.** The client ends itself at a signal if the command has not begun, and under load it did so for a command that had. It now waits 2 s for that news.
 - **The audit entry is committed first,** unlike a signal's. So a task cannot be entered while its shard cannot commit. That was seen with one of three stable peers killed.
 - **The worker never closes first,** as a close with unread bytes resets the connection and loses the last output.
 - **Who may enter.** The command can read the task's secrets. Tokens with no account share a lane's identity but not each other's variables, so there only the sending token may. The called peer judges the token again every 5 s.
@@ -65,19 +66,19 @@ Also tried by script on that pool: bash with job control, `top`, `pdb` and a res
 
 ## A running task's use
 
-`GET /v1/tasks/{id}` asks the worker, unless the caller waits for a result. The figures are those that supervision takes anyway. A silent worker costs 0.5 s and the figures, but never the answer. Listings have none, as workflow tools poll them, and each page could ask a thousand workers.
+`GET /v1/tasks/{id}` asks the worker, unless the caller waits for a result. The figures are those that supervision takes anyway. A silent worker costs 0.5 s and the figures, but never the answer. Listings have none, as workflow tools poll them, and each page could ask a thousand workers. So `allot queue` reads its first 200 running tasks one by one, and `sacct -j` its first 32.
 
 ## Slurm's interactive commands
 
-`srun --jobid` enters the job and calls the job's own `srun` there, so it is a step like any other. `srun --pty` and `salloc` send a job that only waits (`hold.sh`). Their entered command holds a lock, and leaves the job's exit code in a file. A minute without the lock ends the job. `salloc` enters again after a broken connection, and its job was still held 75 s after the called peer was killed. This is more shell, and should go with `step.sh`. None of it was compared with a recording of Slurm's own commands.
+`srun --jobid` enters the job and calls the job's own `srun` there, so it is a step like any other. `srun --pty` and `salloc` send a job that only waits (`hold.sh`). Their entered command holds a lock, and leaves the job's exit code in a file. A minute without the lock ends the job. `salloc` enters again after a broken connection, and its job was still held 75 s after the called peer was killed. None of it was compared with a recording of Slurm's own commands.
 
 ## What is missing, and where to go on
 
-1. **Steps inside a job are still `step.sh`,** and sixteen still take seconds. Do not send them through the pool as it is. A step would then die with the peer that it called, need a commit to start, and need a token in the job, all of which are worse than today. Give each cell a Unix socket that leads to its own `Entrance`, with `ExecSession` behind it. Being in the cell is then the right to enter. The ranks, their turns at CPUs and GPUs, labels and time limits must move there too, and the operation needs three things: a way to replace variables and not only add them, the caller's umask and limits, and a short grace for leftovers such as `tee`. The 0.5 s also needs an `srun` that starts no JVM.
+1. **Steps inside a job** now use this operation too. [Their own entry](steps-in-the-peer.md) says how, and why they do not go through the pool.
 2. **Ranks on other machines** can use tickets as they are, if a connection that breaks may end the task. `EnterRun` will need the rank.
 3. **When workers lose the pool key,** `EnterRun` must be taken only from stable peers, as it names its caller. `RunEntered` gives the address to dial and the lane to audit on the worker's word, so take both from the view and the shard then. A stream needs no further gate, since it can do nothing without a ticket.
 4. **The called peer must reach the worker directly.** Messages can go through a third peer, and streams cannot. The client tries its other URLs.
 5. **A stream outlasts a retired pool key,** and does not outlast a restart of the worker. If tasks come to be adopted after a restart, keepers must be killed then, as their parent is the old zygote.
-6. `allot queue`, `sstat` and `seff` do not show a running task's use. Python has the fields, but no `exec`, and its benchmark has no row for that.
-7. The simulator has no processes, so the swarm never draws an entry. Pure cgroup v2, ARM64, GPUs and an entry into a fork server were not tried.
+6. Python has the fields of a task's use, but no `exec`, and its benchmark has no row for that.
+7. The simulator has no processes, so the swarm never draws an entry. `DrawnEntriesTest` draws them on real ones. Pure cgroup v2, ARM64, GPUs and an entry into a fork server were not tried.
 8. Cells share the host's `/dev/pts`. An instance for each cell would keep tasks of one account from each other's terminals.

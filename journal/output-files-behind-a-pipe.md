@@ -23,4 +23,4 @@ No flag of a descriptor protects its file from another `open`, so the task must 
 
 **Costs.** Each file takes one of the task's processes. The stream can no longer be sought in. A task that is killed outright loses what was in the pipe, at most 64 KiB. A write of over 64 KiB to a file that other tasks append to can be parted. At first so could one of over 4 KiB, which [a tester mended](trying-order-and-output-files.md).
 
-**Not covered.** A job of `sbatch` opens its files in its own shell, as the batch script's, and Slurm gives that the file itself too.
+**Jobs of `sbatch`** open their files in their own shell, as only the peer knows `%N` or `%j`. They get the same relays [through the program for steps](steps-in-the-peer.md#a-scripts-own-output).

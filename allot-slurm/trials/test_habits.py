@@ -26,13 +26,7 @@ class Habits(SlurmTestCase):
         self.assertEqual(self.ok("HOME=$PWD sbatch -QW s; cat out"), f"3\n{self.folder}/bin/srun\n")
 
     def test_a_step_ends_at_its_own_time_limit(self) -> None:
-        """The shortest limit is a minute, so the step's code is given a shorter one."""
-        (self.work / "s").write_text("""#!/bin/bash
-            set -- -t 1 sleep 20
-            code=$(ALLOT_SLURM_BIN=. allot slurm srun "$@")
-            (eval "${code/allot_seconds=60/allot_seconds=1}")
-            echo "code $?"
-        """)
+        (self.work / "s").write_text('#!/bin/bash\nsrun -t 1 sleep 200\necho "code $?"')
         self.assertRegex(self.ok("sbatch -QW -o out s; cat out"), "(?s)TIME LIMIT.*code 143\n$")
 
     def test_nothing_is_dropped_in_silence(self) -> None:

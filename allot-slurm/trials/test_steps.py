@@ -1,5 +1,8 @@
 """The input, output and processes of srun's steps."""
 
+import re
+from collections import Counter
+
 from slurm_pool import SlurmTestCase
 
 
@@ -86,9 +89,10 @@ class Steps(SlurmTestCase):
             srun printenv SLURM_JOB_ID | grep -cx $SLURM_JOB_ID
             allot slurm srun true || echo refused
             rm -r "$ALLOT_SLURM_STEPS"
-            srun true || echo refused""",
+            srun printenv SLURM_JOB_ID | grep -cx $SLURM_JOB_ID
+            ALLOT_SLURM_SRUN=/nowhere srun true || echo refused""",
         )
-        self.assertEqual(printed.split(), ["2", "refused", "refused"])
+        self.assertEqual(printed.split(), ["2", "refused", "2", "refused"])
 
     def test_variables_stand_for_options(self) -> None:
         printed = self.job(
@@ -120,6 +124,73 @@ class Steps(SlurmTestCase):
         )
         self.assertEqual(printed, "4\n5\n\n")
 
-    def test_no_code_is_made_up_for_the_steps(self) -> None:
-        job = self.job("-e errors", "srun false || echo $SLURM_JOB_ID").strip()
-        self.assertEqual(self.ok(f"sacct -XnP -o derivedexitcode -j {job}"), "\n")
+    def test_a_step_needs_only_the_jobs_id(self) -> None:
+        printed = self.job(
+            "-c2",
+            """(for name in ${!SLURM_@}; do [ $name = SLURM_JOB_ID ] || unset $name; done
+            srun -n1 --cpus-per-task=2 printenv SLURM_CPUS_PER_TASK SLURM_JOB_NAME
+            srun -c3 true 2>/dev/null || echo refused)
+            env -i SLURM_JOB_ID=$SLURM_JOB_ID "$(type -P srun)" printenv SLURM_STEP_ID""",
+        )
+        self.assertEqual(printed.split(), ["2", "job", "refused", "1"])
+
+    def test_a_rank_has_its_callers_bytes_mask_and_limits(self) -> None:
+        printed = self.job(
+            "",
+            """umask 027; ulimit -Sn 321; odd=$'caf\\351'; mkdir $odd; cd $odd
+            X=$odd srun -o $odd sh -c 'umask; ulimit -n; [ "$X" = "$0" ] && echo same' $odd
+            cat $odd; stat -c %a $odd""",
+        )
+        self.assertEqual(printed.split(), ["0027", "321", "same", "640"])
+
+    def test_a_lone_rank_takes_only_the_input_that_it_reads(self) -> None:
+        printed = self.job("", "seq 3 | while read n; do srun echo $n; done")
+        self.assertEqual(printed, "1\n2\n3\n")
+
+    def test_steps_at_once_keep_their_lines_whole(self) -> None:
+        printed = self.job(
+            "-n4", "for n in {1..16}; do srun -n1 --overlap -l seq -f %g,value 5000 & done; wait"
+        )
+        self.assertEqual(set(Counter(printed.splitlines()).values()), {16})
+
+    def test_a_script_that_opens_its_streams_again_loses_nothing(self) -> None:
+        code = "echo 1; echo 2 >/dev/stderr; echo 3 | tee /dev/stdout; srun -o out echo 4"
+        self.assertEqual(sorted(self.job("", code).split()), ["1", "2", "3", "3", "4"])
+        self.assertEqual(self.job("-e errors", "echo 1 >&2; echo 2 >/dev/stderr; echo 3"), "3\n")
+        self.assertEqual(self.ok("cat errors"), "1\n2\n")
+
+    def test_a_scripts_last_lines_arrive_though_its_leftovers_are_killed(self) -> None:
+        self.assertEqual(self.job("", "sleep 900 & seq 200000").count("\n"), 200000)
+
+    def test_a_script_whose_output_cannot_be_written_fails(self) -> None:
+        self.fails("ulimit -Sf 50; sbatch -QW -o out --wrap 'seq 20000; exit 0'")
+
+    def test_steps_are_accounted_for(self) -> None:
+        script = "srun true; srun -J second -n1 sh -c 'exit 3' || echo $SLURM_JOB_ID"
+        job = self.job("-n2 -J all -e errors", script).strip()
+        sacct = "sacct -nP -o jobid,jobname,state,exitcode,ntasks,derivedexitcode -j "
+        lines = [
+            f"{job}|all|COMPLETED|0:0||3:0",
+            f"{job}.batch|batch|COMPLETED|0:0|1|",
+            f"{job}.0|true|COMPLETED|0:0|2|",
+            f"{job}.1|second|FAILED|3:0|1|",
+        ]
+        self.assertEqual(self.ok(sacct + job).splitlines(), lines)
+        self.assertEqual(self.ok(f"{sacct}{job}.1,{job}.9").splitlines(), lines[3:])
+
+    def test_a_jobs_use_shows_while_it_runs_and_afterwards(self) -> None:
+        (self.work / "hold.py").write_text(
+            "import os, time\nheld = b'x' * (100 << 20)\nwhile time.process_time() < 1.2: pass\n"
+            "open('ready', 'w')\nwhile not os.path.exists('over'): time.sleep(0.1)"
+        )
+        job = self.ok("sbatch --parsable --mem 200M --wrap 'srun python3 hold.py'").strip()
+        self.until((self.work / "ready").exists)
+        wanted = re.compile(rf"{job}\.0\|1\d{{5}}K\|00:00:0[1-9]\n")
+        self.until(lambda: wanted.match(self.ok(f"sstat -nP -o jobid,maxrss,avecpu -j {job}.0")))
+        self.assertEqual(self.ok(f"sacct -nP -o state -j {job}.0"), "RUNNING\n")
+        self.assertRegex(self.ok("allot queue"), r" 1\d\d/200 ")
+        self.ok("touch over")
+        self.until(lambda: "COMPLETED" in self.ok(f"seff {job}"))
+        self.assertRegex(self.ok(f"seff {job}"), r"Memory Efficiency: [56]\d\.\d\d% of 200.00 MB")
+        self.assertRegex(self.ok(f"allot job tasks {job}"), r"\ds +1\d\d ")
+        self.assertIn("no steps running", self.fails(f"sstat -j {job}"))

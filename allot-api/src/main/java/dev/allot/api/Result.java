@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param files the digest of the {@link FileSet} that it collected; null if there is none
  * @param longOutput where all of its standard output is; null if {@code output} is all of it
  * @param longStderr the same for its standard error
+ * @param steps those of a Slurm job; null if it ran none
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -49,7 +50,8 @@ public record Result(
     @Nullable Integer evictions,
     @Nullable String files,
     @Since(7) @Nullable LongOutput longOutput,
-    @Since(7) @Nullable LongOutput longStderr) {
+    @Since(7) @Nullable LongOutput longStderr,
+    @Since(7) @Nullable List<Step> steps) {
   /** Begins the part of a success's reason that names the globs which matched nothing. */
   public static final String NOTHING_TO_COLLECT = "it left no file to collect for ";
 
@@ -72,6 +74,7 @@ public record Result(
         finishedAtMs,
         chargedMs,
         reason,
+        null,
         null,
         null,
         null,

@@ -55,7 +55,8 @@ public record Task(
     @Since(7) @Nullable Long memoryMb,
     @Since(7) @Nullable Long peakMemoryMb,
     @Since(7) @Nullable Integer slots,
-    @Since(7) @Nullable Long memoryLimitMb) {
+    @Since(7) @Nullable Long memoryLimitMb,
+    @Since(7) @Nullable List<Step> steps) {
   /** Starts the reason of a task that was not needed. */
   public static final String SKIPPED = "skipped: ";
 
@@ -67,7 +68,13 @@ public record Task(
    * @param memoryMb all that it holds but the caches
    */
   @Since(7)
-  public record Use(long cpuMs, long memoryMb, long peakMemoryMb, int slots, long memoryLimitMb) {}
+  public record Use(
+      long cpuMs,
+      long memoryMb,
+      long peakMemoryMb,
+      int slots,
+      long memoryLimitMb,
+      @Nullable List<Step> steps) {}
 
   /** As a shard knows it. */
   public Task(
@@ -122,6 +129,7 @@ public record Task(
         tags,
         send,
         inputFrom,
+        null,
         null,
         null,
         null,
@@ -238,7 +246,8 @@ public record Task(
         use == null ? memoryMb : Long.valueOf(use.memoryMb()),
         use == null ? peakMemoryMb : Long.valueOf(use.peakMemoryMb()),
         use == null ? slots : Integer.valueOf(use.slots()),
-        use == null ? memoryLimitMb : Long.valueOf(use.memoryLimitMb()));
+        use == null ? memoryLimitMb : Long.valueOf(use.memoryLimitMb()),
+        use == null ? steps : use.steps());
   }
 
   /** Every state but waiting and running is final. */

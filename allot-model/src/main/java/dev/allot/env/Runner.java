@@ -7,6 +7,7 @@ import dev.allot.api.LongOutput;
 import dev.allot.api.Output.Stream;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
+import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.spec.ImagePin;
@@ -352,6 +353,11 @@ public interface Runner {
 
     /** What it holds and cannot give back: all its memory but the caches. */
     long memoryMb();
+
+    /** Null unless it is a Slurm job that has begun a step. */
+    default @Nullable List<Step> steps() {
+      return null;
+    }
 
     /** Null unless its command is running. The figures are up to a second old. */
     default Task.@Nullable Use use() {

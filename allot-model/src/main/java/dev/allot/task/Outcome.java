@@ -2,6 +2,7 @@ package dev.allot.task;
 
 import dev.allot.api.LongOutput;
 import dev.allot.api.Since;
+import dev.allot.api.Step;
 import dev.allot.api.Task;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,7 +34,8 @@ public record Outcome(
     @Nullable Obstacle obstacle,
     @Nullable String files,
     @Since(7) @Nullable LongOutput longOutput,
-    @Since(7) @Nullable LongOutput longErrors) {
+    @Since(7) @Nullable LongOutput longErrors,
+    @Since(7) @Nullable List<Step> steps) {
 
   /** Begins the reason of a launch that was declined for that. Peers store it, so it must stay. */
   public static final String STORE_AWAY = "the file store is out of reach";
@@ -133,18 +135,23 @@ public record Outcome(
 
   /** Says where the streams are that its tails do not hold whole. */
   public Outcome withLong(@Nullable LongOutput out, @Nullable LongOutput err) {
-    return out == null && err == null ? this : with(kind, reason, out, err);
+    return out == null && err == null ? this : with(kind, reason, out, err, steps);
+  }
+
+  public Outcome withSteps(@Nullable List<Step> ran) {
+    return ran == null ? this : with(kind, reason, longOutput, longErrors, ran);
   }
 
   private Outcome with(Kind otherKind, @Nullable String otherReason) {
-    return with(otherKind, otherReason, longOutput, longErrors);
+    return with(otherKind, otherReason, longOutput, longErrors, steps);
   }
 
   private Outcome with(
       Kind otherKind,
       @Nullable String otherReason,
       @Nullable LongOutput out,
-      @Nullable LongOutput err) {
+      @Nullable LongOutput err,
+      @Nullable List<Step> ran) {
     return new Outcome(
         task,
         claim,
@@ -163,7 +170,8 @@ public record Outcome(
         obstacle,
         files,
         out,
-        err);
+        err,
+        ran);
   }
 
   public static Outcome peerFault(TaskRef task, long claim, String reason) {
@@ -181,6 +189,7 @@ public record Outcome(
         0,
         0,
         0,
+        null,
         null,
         null,
         null,
@@ -207,6 +216,7 @@ public record Outcome(
         0,
         null,
         obstacle,
+        null,
         null,
         null,
         null);

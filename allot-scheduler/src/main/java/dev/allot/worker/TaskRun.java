@@ -257,12 +257,14 @@ final class TaskRun {
     return process != null && process.awaitsFileStore();
   }
 
-  /** Only a pool at level 7 may hear where the output is. */
+  /** Only a pool at level 7 may hear where the output is, and of steps. */
   Outcome withLongOutput(Outcome outcome) {
     return process == null
         ? outcome
-        : outcome.withLong(
-            process.longOutput(Output.Stream.STDOUT), process.longOutput(Output.Stream.STDERR));
+        : outcome
+            .withSteps(process.steps())
+            .withLong(
+                process.longOutput(Output.Stream.STDOUT), process.longOutput(Output.Stream.STDERR));
   }
 
   boolean ending() {
@@ -580,6 +582,7 @@ final class TaskRun {
             slowing(last, frozenMicros, chargedMicros),
             null,
             process == null ? null : process.collected(),
+            null,
             null,
             null));
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.submit.JobShell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +13,6 @@ import java.util.List;
 
 /** The small scripts that bear the names of Slurm's commands, and start allot. */
 public final class SlurmShims {
-  /** Names where a command prints, if that must be apart from what the JVM itself prints. */
-  public static final String OUTPUT_VARIABLE = "ALLOT_SLURM_OUTPUT";
-
   private static final String MARK = "# Written by `allot slurm install`.";
 
   /** Only bash passes on exported functions, such as {@code module}. */
@@ -27,20 +25,18 @@ public final class SlurmShims {
         .formatted(MARK, SlurmCaller.SHIMS_VARIABLE, ShellText.quoted(folder.toString()));
   }
 
-  /**
-   * Inside a job, Java only writes the shell code of the step, so that it takes none of the job's
-   * memory or signals while that runs. The lock keeps a burst of steps to one Java at a time.
-   */
-  private static String step(String start) {
-    return """
-      if [[ -n ${SLURM_JOB_ID:-} && -d ${ALLOT_SLURM_STEPS:-} ]]; then
-        allot_step=$(%s=/dev/fd/3 flock "$ALLOT_SLURM_STEPS" %s "$@" </dev/null 3>&1 >&2) || exit
-        [[ $allot_step == '#'* ]] && eval "$allot_step"
-        printf '%%s\\n' "$allot_step"
-        exit
-      fi
-      """
-        .formatted(OUTPUT_VARIABLE, start);
+  /** Inside a job, no Java starts. If a script has cleared its variables, an ancestor has them. */
+  private static String step() throws IOException {
+    return JobShell.srun()
+        + """
+        allot_pid=$PPID
+        while [[ -n ${SLURM_JOB_ID:-} && -z ${ALLOT_SLURM_SRUN:-} && -r /proc/$allot_pid/environ ]]; do
+          allot_found=$(command -p sed -zn 's/^ALLOT_SLURM_SRUN=//p' "/proc/$allot_pid/environ" | command -p tr -d '\\0')
+          [[ -z $allot_found ]] || export ALLOT_SLURM_SRUN=$allot_found
+          allot_pid=$(command -p sed -n 's/^PPid:\\s*//p' "/proc/$allot_pid/status")
+        done 2>/dev/null
+        [[ -z ${SLURM_JOB_ID:-} || -z ${ALLOT_SLURM_SRUN:-}${ALLOT_SLURM_STEPS:-} ]] || allot_srun "$@"
+        """;
   }
 
   private static final String REQUEUE =
@@ -64,7 +60,7 @@ public final class SlurmShims {
       String start = ShellText.words(allot) + " slurm " + tool.command();
       String special =
           switch (tool) {
-            case SRUN -> step(start);
+            case SRUN -> step();
             case SCONTROL -> REQUEUE;
             default -> "";
           };

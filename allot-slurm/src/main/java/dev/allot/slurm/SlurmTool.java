@@ -9,8 +9,10 @@ import dev.allot.slurm.control.Scancel;
 import dev.allot.slurm.control.Scontrol;
 import dev.allot.slurm.report.Sacct;
 import dev.allot.slurm.report.Sacctmgr;
+import dev.allot.slurm.report.Seff;
 import dev.allot.slurm.report.Sinfo;
 import dev.allot.slurm.report.Squeue;
+import dev.allot.slurm.report.Sstat;
 import dev.allot.slurm.submit.Salloc;
 import dev.allot.slurm.submit.Sbatch;
 import dev.allot.slurm.submit.Srun;
@@ -27,6 +29,8 @@ public enum SlurmTool {
   SALLOC,
   SQUEUE,
   SACCT,
+  SSTAT,
+  SEFF,
   SCANCEL,
   SCONTROL,
   SINFO,
@@ -45,7 +49,10 @@ public enum SlurmTool {
 
   /** Returns the exit code. */
   public int run(List<String> words, SlurmCaller caller) throws IOException {
-    SlurmProgram program = program(caller);
+    return run(program(caller), words, caller);
+  }
+
+  int run(SlurmProgram program, List<String> words, SlurmCaller caller) throws IOException {
     try {
       SlurmOptions options = program.syntax().parse(words);
       if (options.has("version")) {
@@ -90,6 +97,8 @@ public enum SlurmTool {
       case SALLOC -> new Salloc(caller);
       case SQUEUE -> new Squeue(caller);
       case SACCT -> new Sacct(caller);
+      case SSTAT -> new Sstat(caller);
+      case SEFF -> new Seff(caller);
       case SCANCEL -> new Scancel(caller);
       case SCONTROL -> new Scontrol(caller);
       case SINFO -> new Sinfo(caller);

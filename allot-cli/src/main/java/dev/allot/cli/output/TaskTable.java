@@ -15,7 +15,8 @@ public final class TaskTable {
   private static final int MAX_STATE_CHARS = 60;
 
   private final Table table =
-      new Table("ID", "NAME", "LANE", "SUBMITTER", "STATE", ">TIME", "HOST", "COMMAND");
+      new Table(
+          "ID", "NAME", "LANE", "SUBMITTER", "STATE", ">TIME", ">CPU", ">MIB", "HOST", "COMMAND");
 
   public void print(List<Task> tasks, PrintWriter out) {
     long nowMs = System.currentTimeMillis();
@@ -27,6 +28,8 @@ public final class TaskTable {
           requireNonNullElse(task.submitter(), "-"),
           state(task),
           time(task, nowMs),
+          cpu(task),
+          memory(task),
           requireNonNullElse(TaskText.host(task), "-"),
           Ascii.truncate(requireNonNullElse(task.command(), "-"), MAX_COMMAND_CHARS, "..."));
     }
@@ -54,6 +57,20 @@ public final class TaskTable {
             ? " (was suspended"
             : " (was slowed to " + (int) (100 * result.meanSpeed()) + "%")
         + (lanes.isEmpty() ? ")" : " for " + String.join(", ", lanes) + ")");
+  }
+
+  private static String cpu(Task task) {
+    Long ms = task.result() == null ? task.cpuMs() : task.result().cpuMs();
+    return ms == null ? "-" : Times.roughly(ms);
+  }
+
+  /** What it holds and may hold, or the most that it held. */
+  private static String memory(Task task) {
+    if (task.memoryMb() != null) {
+      return task.memoryMb() + "/" + task.memoryLimitMb();
+    }
+    Long peakMb = task.result() == null ? null : task.result().peakMemoryMb();
+    return peakMb == null ? "-" : peakMb.toString();
   }
 
   /** How long it has waited, has run, or ran. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class CellProcesses {
   private final CellGroups groups;
   private final MemoryCount memory = new MemoryCount();
   private final Set<ProcessHandle> keepers = ConcurrentHashMap.newKeySet();
+  private final AtomicLongArray broadcasts = new AtomicLongArray(Long.SIZE + 1);
   private volatile KillOrder killOrder = KillOrder.USUAL;
   private long turns;
   private int stirrings;
@@ -95,9 +97,15 @@ public final class CellProcesses {
 
   /** Returns false if the task has no process yet. */
   public boolean signal(int signal) {
+    broadcasts.incrementAndGet(signal);
     List<Long> all = list();
     all.forEach(pid -> Kernel.signal(pid, signal));
     return !all.isEmpty();
+  }
+
+  /** How often this signal was sent to all of them. Any thread may ask. */
+  public long broadcasts(int signal) {
+    return broadcasts.get(signal);
   }
 
   /** If the main process is a {@link ForkServer}, its oldest child stands for it. */
@@ -112,6 +120,8 @@ public final class CellProcesses {
       if (mainIsServer) {
         chosen = chosen.flatMap(pid -> ProcessTree.descendants(pid).stream()).limit(1);
       }
+    } else {
+      broadcasts.incrementAndGet(signal.number());
     }
     chosen.toList().forEach(pid -> Kernel.signal(pid, signal.number()));
   }
@@ -229,6 +239,7 @@ public final class CellProcesses {
 
   /** Under the freezer, none can fork, or take another's death for the end of its input. */
   public void killAllBut(List<Long> pidsInCell) throws IOException {
+    broadcasts.incrementAndGet(Linux.SIGKILL);
     groups.setFrozen(true);
     Set<Long> spared = childrenKnownAs(pidsInCell);
     list().forEach(pid -> Kernel.signal(pid, spared.contains(pid) ? Linux.SIGCONT : Linux.SIGKILL));

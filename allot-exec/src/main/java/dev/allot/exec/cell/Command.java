@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -16,9 +17,12 @@ import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.mount.CellFiles;
 import dev.allot.exec.mount.Script;
+import dev.allot.exec.output.RunOutput;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.task.LaunchLimits;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,6 +53,7 @@ public final class Command {
   private final CellFiles files;
   private final String account;
   private final String folder;
+  private final Charset charset;
   private final List<String> words = new ArrayList<>();
   private final Map<String, String> environment = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
@@ -64,6 +69,7 @@ public final class Command {
       @Nullable UnpackedImage image)
       throws CannotRun {
     this.launch = launch;
+    charset = UTF_8;
     process = launch.process();
     this.user = user;
     this.files = files;
@@ -106,24 +112,40 @@ public final class Command {
     check();
   }
 
-  private Command(Command task, ExecRequest request) throws CannotRun {
+  private Command(Command task, ExecRequest request, boolean asGiven) throws CannotRun {
     launch = task.launch;
+    charset = asGiven ? ISO_8859_1 : UTF_8;
     process = task.process;
     user = task.user;
     files = task.files;
     account = task.account;
     folder = absolute(task.folder, requireNonNullElse(request.cwd(), ""));
     words.addAll(request.command());
-    environment.putAll(task.environment);
-    environment.keySet().removeAll(ForkServer.VARIABLES.keySet());
-    environment.put("PWD", folder);
+    if (!asGiven) {
+      environment.putAll(task.environment);
+      environment.keySet().removeAll(ForkServer.VARIABLES.keySet());
+      environment.put("PWD", folder);
+    }
     environment.putAll(requireNonNullElse(request.env(), Map.<String, String>of()));
     check();
   }
 
-  /** Another command, with this one's account, image, variables and folder. */
-  public Command further(ExecRequest request) throws CannotRun {
-    return new Command(this, request);
+  /**
+   * Another command, with this one's account, image, variables and folder.
+   *
+   * @param asGiven it has only the request's variables, and each character there is one byte
+   */
+  public Command further(ExecRequest request, boolean asGiven) throws CannotRun {
+    return new Command(this, request, asGiven);
+  }
+
+  public Map<String, String> variables() {
+    return Collections.unmodifiableMap(environment);
+  }
+
+  /** The tail of the stream on which its relays tell of a failure. */
+  String idleOf(RunOutput output) {
+    return (process.stdout() != null ? output.stdout() : output.stderr()).tail();
   }
 
   /** Its folder and the variables that can differ between the tasks of one fork server. */
@@ -204,8 +226,8 @@ public final class Command {
   void addExec(CallList list, CallList.Label failed) {
     List<String> variables = new ArrayList<>();
     environment.forEach((name, value) -> variables.add(name + "=" + value));
-    int variablesAt = list.texts(variables);
-    int shellWords = list.texts(Stream.concat(BY_SHELL.stream(), words.stream()).toList());
+    int variablesAt = list.texts(variables, charset);
+    int shellWords = list.texts(Stream.concat(BY_SHELL.stream(), words.stream()).toList(), charset);
     int arguments = shellWords + BY_SHELL.size() * Long.BYTES;
     int noHeader = list.words(-Linux.ENOEXEC);
     CallList.Label byShell = new CallList.Label();

@@ -224,9 +224,14 @@ public final class Keeper implements AutoCloseable {
         .ifPresent(leader -> Kernel.signalGroup(leader, signal));
   }
 
+  /** Also reaches those that have left the group, as under {@code timeout}. */
+  public void signalAll(int signal) {
+    CellProcesses.below(handle).forEach(pid -> Kernel.signal(pid, signal));
+  }
+
   /** Must be repeated until it is empty, as a process may be born after the kill. */
   public void kill() {
-    CellProcesses.below(handle).forEach(pid -> Kernel.signal(pid, Linux.SIGKILL));
+    signalAll(Linux.SIGKILL);
   }
 
   public int code() {

@@ -53,7 +53,7 @@ final class OutputFiles {
     process = launch.process();
     this.list = list;
     this.needed = needed;
-    relays = new OutputRelays(process, list, needed);
+    relays = OutputRelays.of(process, list, needed);
   }
 
   /** The process must be in its working folder, which has this name. */

@@ -6,7 +6,6 @@ import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
-import dev.allot.exec.output.RunOutput;
 import dev.allot.spec.ProcessSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * would otherwise empty the file. A process of the task's own copies the pipe, so that the copy has
  * no privilege, stands still with the task, and goes on while the peer is stopped.
  */
-final class OutputRelays {
+public final class OutputRelays {
   private static final String FAILURE = "allot could not write all of its output to ";
   private static final int CLONE_PARENT = 0x8000;
   private static final int F_SETFL = 4;
@@ -34,28 +33,35 @@ final class OutputRelays {
   /** How long the rest of a write is awaited, which may have ended with a whole page. */
   private static final int PATIENCE_SECONDS = 1;
 
-  /** The peer's pipe for a stream that goes to a file. It is idle, so it can carry a failure. */
   private static final int TO_PEER = CallList.CONNECTION;
 
   private final CallList list;
   private final BiConsumer<CallList.Call, String> needed;
-  private final boolean hasStdout;
   private final boolean appends;
   private final int buffer;
   private final List<CallList.Call> forks = new ArrayList<>();
 
-  /** Must come before a file takes the place of a stream. */
-  OutputRelays(ProcessSpec process, CallList list, BiConsumer<CallList.Call, String> needed) {
+  /** A relay that fails says so on the descriptor {@link #TO_PEER}. */
+  public OutputRelays(boolean appends, CallList list, BiConsumer<CallList.Call, String> needed) {
     this.list = list;
     this.needed = needed;
-    hasStdout = process.stdout() != null;
-    appends = process.appends();
+    this.appends = appends;
     buffer = list.words(new long[(appends ? 2 : 1) * BUFFER_BYTES / Long.BYTES]);
-    list.call(Syscall.DUP3, hasStdout ? 1 : 2, TO_PEER, Linux.O_CLOEXEC).require("dup3");
+  }
+
+  /**
+   * Must come before a file takes the place of a stream. The peer's pipe for such a stream is idle,
+   * so it can carry a failure.
+   */
+  static OutputRelays of(
+      ProcessSpec process, CallList list, BiConsumer<CallList.Call, String> needed) {
+    int idle = process.stdout() != null ? 1 : 2;
+    list.call(Syscall.DUP3, idle, TO_PEER, Linux.O_CLOEXEC).require("dup3");
+    return new OutputRelays(process.appends(), list, needed);
   }
 
   /** A device or a named pipe cannot be emptied, so the task keeps that itself. */
-  void interpose(int stream, String file) {
+  public void interpose(int stream, String file) {
     CallList.Label relay = new CallList.Label();
     CallList.Label done = new CallList.Label();
     var _ = OutputFiles.unlessRegular(list, stream, list.text(""), OutputFiles.AT_EMPTY_PATH, done);
@@ -171,14 +177,12 @@ final class OutputRelays {
   }
 
   /** As the cell knows them. */
-  List<Long> pidsIn(CallList.Reply reply) {
+  public List<Long> pidsIn(CallList.Reply reply) {
     return forks.stream().map(reply::of).filter(pid -> pid > 0).toList();
   }
 
-  @Nullable String failureIn(RunOutput output) {
-    return (hasStdout ? output.stdout() : output.stderr())
-        .tail()
-        .lines()
+  public static @Nullable String failureIn(String said) {
+    return said.lines()
         .filter(line -> line.startsWith(FAILURE))
         .map(line -> line + "; check the room and the quota on that disk")
         .findFirst()

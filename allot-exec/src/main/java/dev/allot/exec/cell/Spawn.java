@@ -82,6 +82,7 @@ public final class Spawn {
   private int mainSignal;
   private long mainPidInCell;
   private List<Long> relayPidsInCell = List.of();
+  private volatile List<Long> laterRelays = List.of();
   private boolean mainEnded;
   private int othersKilled;
   private boolean cellEmpty;
@@ -456,13 +457,17 @@ public final class Spawn {
 
   /** Of the processes that write its output files, as the cell knows them. */
   public List<Long> relayPids() {
-    return relayPidsInCell;
+    return relayPidsInCell.isEmpty() ? laterRelays : relayPidsInCell;
+  }
+
+  /** For those that the command starts. Any thread may call it. */
+  public void setRelays(List<Long> pidsInCell) {
+    laterRelays = pidsInCell;
   }
 
   /** Why an output file lacks some of what the task wrote, or null. */
   public @Nullable String outputFailure(RunOutput output) {
-    OutputRelays relays = command.relays();
-    return relays == null ? null : relays.failureIn(output);
+    return command.relays() == null ? null : OutputRelays.failureIn(command.idleOf(output));
   }
 
   public boolean mainEnded() {

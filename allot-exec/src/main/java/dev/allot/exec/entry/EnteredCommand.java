@@ -7,6 +7,7 @@ import dev.allot.exec.cell.Keeper;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Linux;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -44,9 +45,21 @@ public final class EnteredCommand {
 
     void tookInput(int bytes);
 
+    /** Its first process has ended. Others may remain, and output may follow. */
+    default void exited(int code) {}
+
     /** Comes once, and last. The reason is empty if the command ended by itself. */
     void ended(int code, String reason);
   }
+
+  /**
+   * How a rank of a step differs. It has only the request's variables, its signals reach all its
+   * processes, and those that it leaves stay until {@link #kill}.
+   *
+   * @param input if given, it reads this itself
+   * @param oneStream its errors share the pipe of its output, which keeps their order
+   */
+  public record AsRank(@Nullable Descriptor input, boolean oneStream) {}
 
   private record End(int code, String reason) {}
 
@@ -54,6 +67,8 @@ public final class EnteredCommand {
   final CountDownLatch gone = new CountDownLatch(1);
 
   private final ExecRequest request;
+  private final @Nullable AsRank rank;
+  private final Set<Output.Stream> unwanted = ConcurrentHashMap.newKeySet();
   private final Entrance entrance;
   private final Listener listener;
   private final EntryStreams streams = new EntryStreams();
@@ -62,9 +77,12 @@ public final class EnteredCommand {
   private final AtomicReference<ExecRequest.@Nullable WindowSize> size = new AtomicReference<>();
   private volatile boolean abandoned;
   private volatile boolean taskEnded;
+  private volatile boolean killWanted;
+  private volatile long cpuMicros;
   private @Nullable Descriptor alarm;
 
-  EnteredCommand(ExecRequest request, Entrance entrance, Listener listener) {
+  EnteredCommand(ExecRequest request, @Nullable AsRank rank, Entrance entrance, Listener listener) {
+    this.rank = rank;
     this.request = request;
     this.entrance = entrance;
     this.listener = listener;
@@ -91,6 +109,31 @@ public final class EnteredCommand {
     abandoned = true;
     entrance.wakeWaiters();
     wake();
+  }
+
+  /** Kills its processes, and still passes on what they wrote. */
+  public void kill() {
+    killWanted = true;
+    wake();
+  }
+
+  /** Says that the stream's reader has left. */
+  public void closeOutput(Output.Stream stream) {
+    unwanted.add(stream);
+    wake();
+  }
+
+  public boolean isGone() {
+    return gone.getCount() == 0;
+  }
+
+  /** Of all its processes, once they have gone. */
+  public long cpuMicros() {
+    return cpuMicros;
+  }
+
+  boolean isRank() {
+    return rank != null;
   }
 
   public synchronized void wake() {
@@ -145,13 +188,19 @@ public final class EnteredCommand {
       return new End(ExecRequest.FAILED_CODE, TASK_ENDED);
     }
     try {
-      Command command = place.command().further(request);
+      Command command = place.command().further(request, isRank());
+      // The task's leftovers are killed, and this with them, before the entrance closes.
+      long kills = place.cell().processes().broadcasts(Linux.SIGKILL);
       boolean hasTerminal = request.terminal() != null;
       try (Keeper keeper =
           Keeper.enter(place.maker(), place.cell(), place.tenant(), command, hasTerminal)) {
-        streams.start(keeper, request.terminal(), place.tenant().user().account());
+        streams.start(keeper, request.terminal(), rank, place.tenant().user().account());
         boolean killed = follow(keeper, event);
-        entrance.addCpu(keeper.cpuMicros());
+        killed |=
+            keeper.code() == Spawn.KILLED
+                && place.cell().processes().broadcasts(Linux.SIGKILL) > kills;
+        cpuMicros = keeper.cpuMicros();
+        entrance.addCpu(cpuMicros);
         CannotRun refusal = keeper.refusal();
         return killed
             ? new End(ExecRequest.FAILED_CODE, TASK_ENDED)
@@ -168,10 +217,12 @@ public final class EnteredCommand {
   private boolean follow(Keeper keeper, Descriptor event) throws IOException {
     boolean killed = false;
     while (keeper.stage() != Keeper.Stage.EMPTY) {
-      boolean ending = keeper.stage() == Keeper.Stage.ENDED || abandoned || taskEnded;
+      boolean over = keeper.stage() == Keeper.Stage.ENDED && !isRank();
+      boolean ending = over || killWanted || abandoned || taskEnded;
+      unwanted.forEach(streams::closeOutput);
       if (ending) {
         keeper.kill();
-      } else if (keeper.stage() == Keeper.Stage.RUNNING) {
+      } else if (keeper.stage() != Keeper.Stage.STARTING) {
         steer(keeper);
       }
       boolean room = listener.hasRoom();
@@ -194,6 +245,7 @@ public final class EnteredCommand {
           listener.began();
         } else if (keeper.stage() == Keeper.Stage.ENDED) {
           killed = taskEnded && keeper.code() == Spawn.KILLED;
+          listener.exited(keeper.code());
         }
       }
       if ((ready & 4) != 0) {
@@ -213,7 +265,11 @@ public final class EnteredCommand {
     }
     for (Integer signal : List.copyOf(signals)) {
       signals.remove(signal);
-      keeper.signal(signal);
+      if (isRank()) {
+        keeper.signalAll(signal);
+      } else {
+        keeper.signal(signal);
+      }
     }
     for (ByteBuffer next; (next = input.peek()) != null; input.remove()) {
       streams.write(next);

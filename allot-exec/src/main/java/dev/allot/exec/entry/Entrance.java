@@ -32,6 +32,8 @@ public final class Entrance {
   /** Each takes a thread and some descriptors of the peer, which the task's limits do not count. */
   private static final int MOST_BEYOND_SLOTS = 64;
 
+  private static final int MOST_RANKS = 4096;
+
   /** Where the task's own command runs. */
   public record Place(CellMaker maker, Cell cell, CellPool.Tenant tenant, Command command) {}
 
@@ -55,7 +57,7 @@ public final class Entrance {
     if (closed) {
       throw new ApiException(ApiError.Code.CONFLICT, "id: the task's command has ended");
     }
-    if (tickets.size() + entered.size() >= most) {
+    if (tickets.size() + entered.stream().filter(each -> !each.isRank()).count() >= most) {
       throw new ApiException(
           ApiError.Code.CONFLICT,
           "id: the task has %d further commands already, which is its limit".formatted(most));
@@ -77,7 +79,24 @@ public final class Entrance {
     if (admitted == null) {
       return null;
     }
-    var command = new EnteredCommand(admitted.request(), this, listener);
+    return start(new EnteredCommand(admitted.request(), null, this, listener), threads);
+  }
+
+  /** For a caller inside the task, which needs no ticket. It throws as {@link #admit} does. */
+  public synchronized EnteredCommand enterRank(
+      ExecRequest request,
+      EnteredCommand.AsRank how,
+      EnteredCommand.Listener listener,
+      Executor threads) {
+    if (entered.size() >= MOST_RANKS) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          "the job has %d ranks already, which is its limit".formatted(MOST_RANKS));
+    }
+    return start(new EnteredCommand(request, how, this, listener), threads);
+  }
+
+  private EnteredCommand start(EnteredCommand command, Executor threads) {
     entered.add(command);
     threads.execute(command::run);
     return command;

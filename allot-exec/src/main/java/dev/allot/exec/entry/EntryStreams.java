@@ -28,7 +28,11 @@ final class EntryStreams implements AutoCloseable {
   private boolean inLine;
 
   /** Makes the streams, and starts the command on them. */
-  void start(Keeper keeper, ExecRequest.@Nullable WindowSize size, UnixAccount account)
+  void start(
+      Keeper keeper,
+      ExecRequest.@Nullable WindowSize size,
+      EnteredCommand.@Nullable AsRank rank,
+      UnixAccount account)
       throws IOException {
     if (size != null) {
       Descriptor.Pair ends = own(PseudoTerminal.open());
@@ -51,8 +55,20 @@ final class EntryStreams implements AutoCloseable {
     for (Descriptor end : far) {
       end.setMode(ANYONE);
     }
-    keeper.start(in.far(), out.far(), err.far());
+    Descriptor shared = rank == null ? null : rank.input();
+    keeper.start(
+        shared == null ? in.far() : shared,
+        out.far(),
+        rank != null && rank.oneStream() ? out.far() : err.far());
     far.forEach(Descriptor::close);
+  }
+
+  /** The command's next write to it fails, as when any reader has left. */
+  void closeOutput(Output.Stream stream) {
+    Descriptor end = outputs.remove(stream);
+    if (end != null) {
+      end.close();
+    }
   }
 
   private Descriptor.Pair own(Descriptor.Pair ends) {

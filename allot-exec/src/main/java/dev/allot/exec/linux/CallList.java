@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -221,8 +222,8 @@ public final class CallList {
         .argumentFrom(2, replyPlace + Long.BYTES);
   }
 
-  /** Takes the descriptors that are sent with the list. */
-  public void receive(int count) {
+  /** Takes the descriptors that are sent with the list. Returns the address of their numbers. */
+  public int receive(int count) {
     int controlBytes = Descriptor.controlBytes(count);
     int vector = words(words(0), 1);
     int control = bytes(new byte[controlBytes]);
@@ -231,6 +232,15 @@ public final class CallList {
             CONNECTION,
             words(Descriptor.messageHeader(vector, control, controlBytes)))
         .require("recvmsg");
+    return control + Descriptor.CONTROL_HEADER_BYTES;
+  }
+
+  /** Sends the peer one byte, and with it a copy of the descriptor. */
+  public void pass(int descriptor) {
+    int size = Descriptor.controlBytes(1);
+    int control = integers(size, 0, Descriptor.SOL_SOCKET, Descriptor.SCM_RIGHTS, descriptor);
+    int vector = words(words(0), 1);
+    call(Syscall.SENDMSG, CONNECTION, words(Descriptor.messageHeader(vector, control, size)));
   }
 
   /** Counts the bytes that wait in a socket, up to {@code most}, and leaves them there. */
@@ -264,7 +274,11 @@ public final class CallList {
   }
 
   public int text(String text) {
-    return terminated(text.getBytes(UTF_8));
+    return text(text, UTF_8);
+  }
+
+  public int text(String text, Charset charset) {
+    return terminated(text.getBytes(charset));
   }
 
   public int path(Path path) {
@@ -273,9 +287,13 @@ public final class CallList {
 
   /** An array of strings that ends with a null pointer. */
   public int texts(List<String> texts) {
+    return texts(texts, UTF_8);
+  }
+
+  public int texts(List<String> texts, Charset charset) {
     long[] pointers = new long[texts.size() + 1];
     for (int i = 0; i < texts.size(); i++) {
-      pointers[i] = text(texts.get(i));
+      pointers[i] = text(texts.get(i), charset);
     }
     return words(pointers);
   }
@@ -300,7 +318,7 @@ public final class CallList {
     return bytes(Arrays.copyOf(text, text.length + 1));
   }
 
-  private int bytes(byte[] bytes) {
+  public int bytes(byte[] bytes) {
     int at = reserve(bytes.length);
     data.put(at, bytes);
     return entry + at;

@@ -5,6 +5,7 @@ import static dev.allot.exec.linux.Libc.syscall;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -17,10 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An open file, pipe or socket of the peer. None passes to a program that the peer starts. */
 public final class Descriptor implements AutoCloseable {
-  private static final int AF_UNIX = 1;
-  private static final int SOCK_STREAM = 1;
-  private static final int SOL_SOCKET = 1;
-  private static final int SCM_RIGHTS = 1;
+  private static final int MSG_CMSG_CLOEXEC = 0x40000000;
+  static final int SOL_SOCKET = 1;
+  static final int SCM_RIGHTS = 1;
   private static final int O_RDWR = 2;
   private static final int F_SETFL = 4;
   private static final int F_GETLK = 5;
@@ -39,7 +39,7 @@ public final class Descriptor implements AutoCloseable {
   private static final short POLLPRI = 2;
   private static final short POLLOUT = 4;
   private static final int POLL_ENTRY_BYTES = 8;
-  private static final int CONTROL_HEADER_BYTES = 16;
+  static final int CONTROL_HEADER_BYTES = 16;
 
   // These lie outside the thread's buffer, so that they spare the bytes that were just read.
   private static final long WHOLE_LOCK =
@@ -99,8 +99,43 @@ public final class Descriptor implements AutoCloseable {
   }
 
   public static Pair connection() throws IOException {
-    int type = SOCK_STREAM | Linux.O_CLOEXEC;
-    return pair("socketpair", syscall(Syscall.SOCKETPAIR, AF_UNIX, type, 0, Libc.bufferAddress()));
+    int type = Linux.SOCK_STREAM | Linux.O_CLOEXEC;
+    long ends = Libc.bufferAddress();
+    return pair("socketpair", syscall(Syscall.SOCKETPAIR, Linux.AF_UNIX, type, 0, ends));
+  }
+
+  public static Descriptor listen(Path path) throws IOException {
+    int type = Linux.SOCK_STREAM | Linux.O_CLOEXEC;
+    Descriptor socket = of("socket", syscall(Syscall.SOCKET, Linux.AF_UNIX, type));
+    try (Descriptor folder = open(path.resolveSibling("."), Linux.O_PATH)) {
+      byte[] address = socketAddress(folder.number, String.valueOf(path.getFileName()));
+      check("bind", syscall(Syscall.BIND, socket.number, Libc.inBuffer(address), address.length));
+      check("listen", syscall(Syscall.LISTEN, socket.number, Short.MAX_VALUE));
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  /** It goes through the open folder, as an address holds only 108 bytes. */
+  public static byte[] socketAddress(int folder, String name) {
+    return ((char) Linux.AF_UNIX + "\0/proc/self/fd/" + folder + "/" + name).getBytes(UTF_8);
+  }
+
+  /** Throws once the socket is shut down. */
+  public Descriptor accept() throws IOException {
+    return of("accept", syscall(Syscall.ACCEPT4, number, 0, 0, Linux.O_CLOEXEC));
+  }
+
+  /** Unlike a close, this wakes a thread that waits for the socket. */
+  public void shutDown(int how) {
+    syscall(Syscall.SHUTDOWN, number, how);
+  }
+
+  public Descriptor neverWaiting() {
+    syscall(Syscall.FCNTL, number, F_SETFL, Linux.O_NONBLOCK);
+    return this;
   }
 
   private static Pair pair(String what, long result) throws IOException {
@@ -219,6 +254,19 @@ public final class Descriptor implements AutoCloseable {
     return Libc.buffer().limit(count == -Linux.EAGAIN ? 0 : (int) check("read", count));
   }
 
+  /** Waits for that many bytes. */
+  public ByteBuffer readFully(int count) throws IOException {
+    ByteBuffer all = CallList.allocate(count);
+    while (all.hasRemaining()) {
+      ByteBuffer piece = read(all.remaining());
+      if (piece == null) {
+        throw new EOFException("the other end has closed");
+      }
+      all.put(piece);
+    }
+    return all.flip();
+  }
+
   /** The present text of one of the kernel's small files. */
   public String reread() throws IOException {
     ByteBuffer bytes = readAt(0);
@@ -282,6 +330,23 @@ public final class Descriptor implements AutoCloseable {
       buffer.putLong(field);
     }
     check("sendmsg", syscall(Syscall.SENDMSG, number, message, 0));
+  }
+
+  /** Waits for the one descriptor that a {@link CallList#pass} sends. */
+  public Descriptor take() throws IOException {
+    long start = Libc.bufferAddress();
+    ByteBuffer buffer = Libc.buffer().putLong(0).putLong(0).putLong(0).putLong(0);
+    long vector = start + buffer.position();
+    buffer.putLong(vector - Long.BYTES).putLong(1);
+    long message = start + buffer.position();
+    for (long field : messageHeader(vector, start, controlBytes(1))) {
+      buffer.putLong(field);
+    }
+    check("recvmsg", syscall(Syscall.RECVMSG, number, message, MSG_CMSG_CLOEXEC));
+    if (buffer.getLong(0) != controlBytes(1) || buffer.getInt(12) != SCM_RIGHTS) {
+      throw new IOException("no descriptor came");
+    }
+    return new Descriptor(buffer.getInt(CONTROL_HEADER_BYTES));
   }
 
   static int controlBytes(int descriptors) {

@@ -13,6 +13,11 @@ public final class Linux {
   public static final int O_PATH = 0x200000;
   public static final int F_GETFD = 1;
 
+  public static final int AF_UNIX = 1;
+  public static final int SOCK_STREAM = 1;
+  public static final int SHUT_WR = 1;
+  public static final int SHUT_RDWR = 2;
+
   public static final int CLOCK_MONOTONIC = 1;
   public static final int SIGHUP = 1;
   public static final int SIGINT = 2;
@@ -47,6 +52,7 @@ public final class Linux {
   public static final int EACCES = 13;
   public static final int ENOTDIR = 20;
   public static final int EINVAL = 22;
+  public static final int EPIPE = 32;
   public static final int ENOSYS = 38;
   public static final int ECONNRESET = 104;
 

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * nothing. One thread at a time may use it.
  */
 public final class Proxy implements AutoCloseable {
+  /** The address of 64 KiB that no list of a usual size reaches. */
+  public static final int SPARE_MEMORY = ProxyImage.LIST_ENTRY - ProxyImage.LIST_ROOM;
+
   private static final int REPLY_LIMIT_SECONDS = 30;
   private static final int FILE_ACTIONS_BYTES = 256;
 
@@ -49,6 +53,19 @@ public final class Proxy implements AutoCloseable {
       ends.near().close();
       throw e;
     }
+  }
+
+  /**
+   * The file of a proxy that another process starts, and that makes its own connection. If that
+   * fails or ends, it prints the words and exits with 1.
+   */
+  public static byte[] program(Consumer<CallList> connect, String lastWords) {
+    return ProxyImage.build(connect, lastWords);
+  }
+
+  /** For such a one. Its pid is not known. */
+  public static Proxy at(Descriptor connection) {
+    return new Proxy(connection, 0);
   }
 
   /** Makes a proxy that is this one's child, and is killed when this one ends. */

@@ -3,6 +3,7 @@ package dev.allot.exec.linux;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -92,8 +93,31 @@ final class ProxyImage {
   private ProxyImage() {}
 
   static byte[] build() {
+    CallList list = new CallList(IDLE_ENTRY);
+    addIdle(list, new CallList.Label());
+    list.call(Syscall.EXIT_GROUP, 0);
+    return build(list);
+  }
+
+  /** See {@link Proxy#program}. */
+  static byte[] build(Consumer<CallList> connect, String lastWords) {
+    CallList list = new CallList(IDLE_ENTRY);
+    CallList.Label connected = new CallList.Label();
+    CallList.Label closed = new CallList.Label();
+    list.failTo(closed);
+    // Each list ends at the entry, and only the first pass finds another pid in that place.
+    CallList.Call entry = list.call(Syscall.GETPID).ifEqual(connected);
+    entry.comparedWith(list.call(Syscall.GETPID).result());
+    connect.accept(list);
+    list.mark(connected);
+    addIdle(list, closed);
+    list.call(Syscall.WRITE, 2, list.text(lastWords), lastWords.length());
+    list.call(Syscall.EXIT_GROUP, 1);
+    return build(list);
+  }
+
+  private static byte[] build(CallList idle) {
     byte[] code = code(Architecture.HOST == Architecture.X86_64 ? X86_64 : ARM64);
-    CallList idle = idle();
     int codeAt = ELF_HEADER_BYTES + SEGMENTS * SEGMENT_HEADER_BYTES;
     int dataAt = idle.start() % PAGE_BYTES;
     ByteBuffer file = ByteBuffer.allocate(dataAt + idle.size());
@@ -130,10 +154,8 @@ final class ProxyImage {
                 .collect(Collectors.joining()));
   }
 
-  /** Reads a whole list and goes to its entry. At the connection's end, the process ends. */
-  private static CallList idle() {
-    CallList list = new CallList(IDLE_ENTRY);
-    CallList.Label closed = new CallList.Label();
+  /** Reads a whole list and goes to its entry. At the connection's end, it goes on. */
+  private static void addIdle(CallList list, CallList.Label closed) {
     int address = list.words(0, 0);
     int size = address + Long.BYTES;
     list.call(Syscall.RECVFROM, CallList.CONNECTION, address, HEADER_BYTES, MSG_WAITALL)
@@ -145,7 +167,5 @@ final class ProxyImage {
         .comparedWith(size)
         .ifEqual(CallList.Label.at(LIST_ENTRY));
     list.mark(closed);
-    list.call(Syscall.EXIT_GROUP, 0);
-    return list;
   }
 }

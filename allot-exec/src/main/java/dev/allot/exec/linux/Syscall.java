@@ -2,6 +2,8 @@ package dev.allot.exec.linux;
 
 /** System calls, with their numbers on x86-64 and on ARM64. */
 public enum Syscall {
+  ACCEPT4(288, 242),
+  BIND(49, 200),
   BPF(321, 280),
   CAPSET(126, 91),
   CHDIR(80, 49),
@@ -10,6 +12,7 @@ public enum Syscall {
   CLONE3(435, 435),
   CLOSE(3, 57),
   CLOSE_RANGE(436, 436),
+  CONNECT(42, 203),
   DUP3(292, 24),
   EVENTFD2(290, 19),
   EXECVE(59, 221),
@@ -29,6 +32,7 @@ public enum Syscall {
   LANDLOCK_ADD_RULE(445, 445),
   LANDLOCK_CREATE_RULESET(444, 444),
   LANDLOCK_RESTRICT_SELF(446, 446),
+  LISTEN(50, 201),
   LSEEK(8, 62),
   MEMFD_CREATE(319, 279),
   MKDIRAT(258, 34),
@@ -65,7 +69,9 @@ public enum Syscall {
   SETRESGID(119, 149),
   SETRESUID(117, 147),
   SETSID(112, 157),
+  SHUTDOWN(48, 210),
   SIGNALFD4(289, 74),
+  SOCKET(41, 198),
   SOCKETPAIR(53, 199),
   SPLICE(275, 76),
   STATFS(137, 43),

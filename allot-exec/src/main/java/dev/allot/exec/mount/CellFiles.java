@@ -7,8 +7,11 @@ import dev.allot.exec.linux.UnixAccount;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public final class CellFiles {
   private @Nullable Stamp fresh;
 
   private boolean hasScript;
+  private final List<String> added = new ArrayList<>();
 
   /**
    * @param inside where tasks see the folder
@@ -104,6 +108,20 @@ public final class CellFiles {
     }
   }
 
+  /** It lasts for one task, and so does a file of that name with {@code .socket}. */
+  public void addProgram(String name, byte[] content, UnixAccount account) throws IOException {
+    added.addAll(List.of(name, name + ".socket"));
+    Path file = Folders.replace(onHost.resolve(name), "", "rw-------");
+    reserve(
+        Files.write(file, content, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS), account);
+  }
+
+  /** Keeps the file from all other accounts. */
+  public static void reserve(Path file, UnixAccount account) throws IOException {
+    give(
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------")), account);
+  }
+
   private static void give(Path path, UnixAccount account) throws IOException {
     if (TaskUser.PEER_IS_ROOT) {
       Files.setAttribute(path, "unix:uid", account.uid());
@@ -115,6 +133,9 @@ public final class CellFiles {
   public void clear() throws IOException {
     if (image != null) {
       wipe(TEMPORARY);
+    }
+    while (!added.isEmpty()) {
+      wipe(added.removeLast());
     }
     if (hasScript) {
       wipe(SCRIPT);

@@ -7,6 +7,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
+import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Runner;
@@ -38,9 +39,12 @@ import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
+import dev.allot.exec.step.JobSteps;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -68,6 +72,7 @@ public final class CommandRun implements Runner.Run {
   private final Entrance entrance;
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
+  private volatile @Nullable JobSteps jobSteps;
   private volatile boolean evicted;
   private volatile boolean interrupted;
   private volatile boolean storing;
@@ -180,7 +185,14 @@ public final class CommandRun implements Runner.Run {
     }
     long heldMb = memoryMb();
     long peakMb = Math.max(heldMb, megabytes(seen.limits().peakBytes()));
-    return new Task.Use(seen.cpu().usedMs(), heldMb, peakMb, launch.slots(), launch.memoryMb());
+    return new Task.Use(
+        seen.cpu().usedMs(), heldMb, peakMb, launch.slots(), launch.memoryMb(), steps());
+  }
+
+  @Override
+  public @Nullable List<Step> steps() {
+    JobSteps all = jobSteps;
+    return all == null ? null : all.steps();
   }
 
   @Override
@@ -430,7 +442,10 @@ public final class CommandRun implements Runner.Run {
           launcher.cellMaker().keepToGpus(cell, tenant.gpus())
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
-      Command command = new Command(launch, tenant.user(), cell.files(), ofCell, image);
+      Map<String, String> ofSteps = JobSteps.variablesFor(launch.process().env(), cell.files());
+      Map<String, String> own = new HashMap<>(ofCell);
+      own.putAll(ofSteps);
+      Command command = new Command(launch, tenant.user(), cell.files(), own, image);
       cell.files().prepare(tenant.user().account(), launch.process().script());
       if (!fetchFiles(cell, tenant.user().account())) {
         return neverBegun();
@@ -454,7 +469,16 @@ public final class CommandRun implements Runner.Run {
       supervision = begun;
       long beganAtNanos = System.nanoTime();
       entrance.open(new Entrance.Place(launcher.cellMaker(), cell, tenant, command));
-      try {
+      JobSteps steps =
+          ofSteps.isEmpty()
+              ? null
+              : new JobSteps(
+                  cell, entrance, command.variables(), spawn::setRelays, launcher.background());
+      jobSteps = steps;
+      try (steps) {
+        if (steps != null) {
+          steps.open(tenant.user().account());
+        }
         begun.run(launch.process().stdinBytes(), output, launcher.background());
       } finally {
         entrance.close();
@@ -656,7 +680,9 @@ public final class CommandRun implements Runner.Run {
       @Nullable CannotRun unstored) {
     boolean told = desired.killWanted() || seen.terminated();
     CannotRun refusal = spawn.refusal();
-    String unwritten = spawn.outputFailure(output);
+    JobSteps steps = jobSteps;
+    String unwritten = steps == null ? null : steps.outputFailure();
+    unwritten = unwritten == null ? spawn.outputFailure(output) : unwritten;
     int code = seen.code();
     String reason = null;
     if (breach != null) {

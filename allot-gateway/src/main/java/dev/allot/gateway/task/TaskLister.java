@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Result;
+import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
@@ -302,6 +303,7 @@ public final class TaskLister {
         ? tags
         : tags
             + request
+            + Step.charsOf(result.steps())
             + result.output().length()
             + requireNonNullElse(result.stderr(), "").length();
   }

@@ -519,7 +519,8 @@ public final class Claims {
         evictionsOf(claim),
         outcome.files(),
         outcome.longOutput(),
-        outcome.longErrors());
+        outcome.longErrors(),
+        outcome.steps());
   }
 
   private List<String> pathsOf(List<Integer> lanes) {
@@ -634,6 +635,7 @@ public final class Claims {
         null,
         /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE,
         evictionsOf(claim),
+        null,
         null,
         null,
         null);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Explanation;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Result;
+import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
@@ -152,6 +153,7 @@ public final class Results {
     state.resultsInTerm++;
     openChars +=
         result.output().length()
+            + Step.charsOf(result.steps())
             + (finished.request() == null
                 ? TaskRules.sizeOfTags(finished.tags())
                 : TaskRules.size(task.spec()));

@@ -2,6 +2,7 @@ package dev.allot.slurm.common;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -41,6 +42,30 @@ public record FilePattern(String text) {
                   + "\"";
           return (width == 0 ? value : "\"$(printf %0" + width + "d " + value + ")\"")
               + (letter == 'J' ? "\"${SLURM_STEP_ID:+.$SLURM_STEP_ID}\"" : "");
+        });
+  }
+
+  /** The name that a rank with these variables gets. */
+  public String with(Map<String, String> variables) {
+    Function<String, String> of = name -> variables.getOrDefault("SLURM_" + name, "");
+    return fill(
+        literal -> literal,
+        (letter, width) -> {
+          String value =
+              switch (letter) {
+                case 'A' -> variables.getOrDefault("SLURM_ARRAY_JOB_ID", of.apply("JOB_ID"));
+                case 'a' -> variables.getOrDefault("SLURM_ARRAY_TASK_ID", NO_INDEX);
+                case 'J', 'j' -> of.apply("JOB_ID");
+                case 'N' -> variables.getOrDefault("SLURMD_NODENAME", "").replaceFirst("\\..*", "");
+                case 's' -> of.apply("STEP_ID");
+                case 't' -> of.apply("PROCID");
+                case 'u' -> of.apply("JOB_USER");
+                case 'x' -> of.apply("JOB_NAME");
+                default -> "0";
+              };
+          return "0".repeat(Math.max(0, width - value.length()))
+              + value
+              + (letter == 'J' ? "." + of.apply("STEP_ID") : "");
         });
   }
 

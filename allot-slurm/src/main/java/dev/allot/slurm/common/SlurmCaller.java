@@ -31,8 +31,22 @@ public record SlurmCaller(
   /** Names the folder that has the commands. */
   public static final String SHIMS_VARIABLE = "ALLOT_SLURM_BIN";
 
-  /** Set in a job. Names the folder of its steps, which lies in its scratch folder. */
+  /** Set in a job. Names the folder of its script, which lies in its scratch folder. */
   public static final String STEPS_VARIABLE = "ALLOT_SLURM_STEPS";
+
+  /** The srun that 0.8.0 installs sets it, and runs the shell code that is printed there. */
+  public static final String OUTPUT_VARIABLE = "ALLOT_SLURM_OUTPUT";
+
+  /** Set in a job by its peer. Names the program that asks the peer for a step. */
+  public static final String SRUN_VARIABLE = "ALLOT_SLURM_SRUN";
+
+  /** Makes that program put relays before its output files, and then become the given command. */
+  public static final String RELAY_OPTION = "--allot-relay";
+
+  /** Set in a job. These name the files that its script writes to. */
+  public static final String STDOUT_VARIABLE = "ALLOT_SLURM_STDOUT";
+
+  public static final String STDERR_VARIABLE = "ALLOT_SLURM_STDERR";
 
   private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.Result;
+import dev.allot.api.Step;
 import dev.allot.api.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +51,8 @@ public record SlurmJob(
   private static final int SLURMS_MEMORY_SIGNAL = 125;
 
   /** Slurm shows the first two as {@code code:signal}. */
-  public record End(int code, int signal, long atMs, long cpuMs, long peakMemoryMb) {
+  public record End(
+      int code, int signal, long atMs, long cpuMs, long peakMemoryMb, List<Step> steps) {
     static End of(Result result, SlurmState state) {
       Matcher killed = KILLED.matcher(requireNonNullElse(result.reason(), ""));
       int signal =
@@ -68,7 +70,8 @@ public record SlurmJob(
           signal,
           result.finishedAtMs(),
           requireNonNullElse(result.cpuMs(), 0L),
-          requireNonNullElse(result.peakMemoryMb(), 0L));
+          requireNonNullElse(result.peakMemoryMb(), 0L),
+          requireNonNullElse(result.steps(), List.of()));
     }
   }
 

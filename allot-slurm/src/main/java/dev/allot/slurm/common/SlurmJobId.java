@@ -37,19 +37,26 @@ public record SlurmJobId(long job, Set<Long> indexes) {
 
   /** Each text may be a list. */
   public static List<SlurmJobId> parseAll(List<String> texts) {
-    return texts.stream()
+    return entries(texts.stream()).map(SlurmJobId::parse).toList();
+  }
+
+  private static Stream<String> entries(Stream<String> texts) {
+    return texts
         .flatMap(text -> Stream.of(text.split("\\s+|,(?![\\d,:%-]*+])", -1)))
-        .filter(text -> !text.isEmpty())
-        .map(SlurmJobId::parse)
-        .toList();
+        .filter(text -> !text.isEmpty());
   }
 
   public static List<SlurmJobId> in(SlurmOptions options) {
-    return parseAll(
-        options.settings().stream()
-            .filter(each -> each.name().equals("jobs"))
-            .map(SlurmOptions.Setting::value)
-            .toList());
+    return typedIn(options).stream().map(SlurmJobId::parse).toList();
+  }
+
+  /** The entries of its {@code --jobs}. */
+  public static List<String> typedIn(SlurmOptions options) {
+    return entries(
+            options.settings().stream()
+                .filter(each -> each.name().equals("jobs"))
+                .map(SlurmOptions.Setting::value))
+        .toList();
   }
 
   @Override

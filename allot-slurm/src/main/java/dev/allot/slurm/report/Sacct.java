@@ -2,6 +2,7 @@ package dev.allot.slurm.report;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Task;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmError;
@@ -14,12 +15,14 @@ import dev.allot.slurm.common.SlurmState;
 import dev.allot.slurm.common.SlurmSyntax;
 import dev.allot.slurm.common.SlurmTag;
 import dev.allot.slurm.common.SlurmTimes;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Lists jobs in any state, for as long as the pool keeps their results. */
 public final class Sacct implements SlurmProgram {
@@ -28,25 +31,11 @@ public final class Sacct implements SlurmProgram {
   private static final String LONG =
       "JobID,JobIDRaw,JobName,Partition,MaxRSS,NTasks,AllocCPUS,Elapsed,State,ExitCode,ReqMem,ReqTRES,AllocTRES";
 
+  /** Tools poll for all their jobs, and each running one takes a call. */
+  private static final int MOST_ASKED = 32;
+
   private final SlurmCaller caller;
-
-  /** A job's own line, or that of its script, which Slurm calls the batch step. */
-  private record Line(SlurmJob job, boolean step) {
-    String suffix() {
-      return step ? ".batch" : "";
-    }
-
-    /** Slurm lays a signal that it sent itself to the step, and not to the job. */
-    boolean stopped() {
-      return job.state() == SlurmState.TIMEOUT || job.state() == SlurmState.CANCELLED;
-    }
-
-    SlurmState state() {
-      boolean killed =
-          job.end() != null && job.end().signal() != 0 && job.state() != SlurmState.OUT_OF_MEMORY;
-      return step && killed ? SlurmState.CANCELLED : job.state();
-    }
-  }
+  private final AtomicInteger asked = new AtomicInteger();
 
   public Sacct(SlurmCaller caller) {
     this.caller = caller;
@@ -78,29 +67,43 @@ public final class Sacct implements SlurmProgram {
     if (!options.operands().isEmpty()) {
       throw new SlurmError("Unknown arguments: " + String.join(" ", options.operands()));
     }
-    ColumnSet<Line> known = columns(options.value("units").orElse("").toUpperCase(Locale.ROOT));
+    ColumnSet<AccountingLine> known =
+        columns(options.value("units").orElse("").toUpperCase(Locale.ROOT));
     if (options.has("helpformat")) {
       known.titles().forEach(caller.out()::println);
       return 0;
     }
     String byDefault = options.has("brief") ? BRIEF : options.has("long") ? LONG : USUAL;
-    List<ColumnSet.Column<Line>> columns =
+    List<ColumnSet.Column<AccountingLine>> columns =
         known.byTitles(
             options.has("format") ? options.list("format") : SlurmOptions.split(byDefault));
-    List<SlurmJob> jobs = SlurmJob.inOrder(find(options));
+    var choice = new StepChoice(SlurmJobId.typedIn(options), new SlurmJobs(caller.client()));
+    List<SlurmJob> jobs = SlurmJob.inOrder(find(options, choice));
     boolean withSteps = !options.has("allocations");
-    List<Line> lines = new ArrayList<>();
-    for (SlurmJob job : options.has("array") ? jobs : SlurmJob.foldWaiting(jobs)) {
-      lines.add(new Line(job, false));
-      if (withSteps && job.startedAtMs() != null) {
-        lines.add(new Line(job, true));
-      }
-    }
+    List<AccountingLine> lines =
+        (options.has("array") ? jobs : SlurmJob.foldWaiting(jobs))
+            .stream()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        SlurmJobs.CALLS_AT_ONCE,
+                        job ->
+                            withSteps
+                                ? AccountingLine.allOf(job, options.has("jobs") ? read(job) : null)
+                                : List.of(new AccountingLine(job, false, null))))
+                .flatMap(List::stream)
+                .filter(choice::wants)
+                .toList();
     SlurmTables.printRuled(columns, lines, options, caller.out());
     return 0;
   }
 
-  private List<SlurmJob> find(SlurmOptions options) {
+  /** Only its worker knows a running job's steps. */
+  private @Nullable Task read(SlurmJob job) {
+    boolean asks = job.state().isOnAPeer() && asked.getAndIncrement() < MOST_ASKED;
+    return asks ? caller.client().task(job.task()) : null;
+  }
+
+  private List<SlurmJob> find(SlurmOptions options, StepChoice choice) {
     Set<SlurmState> states =
         SlurmState.parse(options.has("state") ? options.list("state") : List.of("all"));
     boolean byId = options.has("jobs");
@@ -122,7 +125,7 @@ public final class Sacct implements SlurmProgram {
     var pool =
         new SlurmJobs(caller.client(), anyone ? options.list("user") : List.of(caller.user()));
     return byId
-        ? pool.withIds(pool.resolve(SlurmJobId.in(options))).stream().filter(wanted).toList()
+        ? pool.withIds(choice.jobs()).stream().filter(wanted).toList()
         : pool.inStates(states, fromMs, wanted);
   }
 
@@ -130,35 +133,33 @@ public final class Sacct implements SlurmProgram {
     return SlurmTimes.momentMs(text, SlurmTimes.now(), false);
   }
 
-  private ColumnSet<Line> columns(String unit) {
+  private ColumnSet<AccountingLine> columns(String unit) {
     if (!unit.matches("[KMGT]?")) {
       throw new SlurmError("Invalid unit type '" + unit + "'");
     }
-    return new ColumnSet<Line>()
+    return new ColumnSet<AccountingLine>()
         .add("JobID", -12, line -> line.job().id() + line.suffix())
         .add("JobIDRaw", -12, line -> line.job().rawId() + line.suffix())
-        .add("JobName", 10, line -> line.step() ? "batch" : line.job().name())
+        .add("JobName", 10, AccountingLine::name)
         .add("User", 9, ofJob(SlurmJob::user))
         .add("Account", 10, ofBoth(SlurmJob::lane))
         .add("Partition", 10, ofJob(SlurmJob::partition))
         .add("Cluster", 10, _ -> SlurmCluster.NAME)
         .add("QOS", 10, ofJob(_ -> "normal"))
-        .add("State", 10, Line::state)
+        .add("State", 10, AccountingLine::state)
         .add("Reason", 22, ofJob(SlurmJob::reason))
-        .add("ExitCode", 8, line -> line.stopped() && !line.step() ? "0:0" : line.job().exitCode())
-        // It is the highest code of the job's steps, which the pool does not keep.
-        .add("DerivedExitCode", 15, _ -> "")
+        .add("ExitCode", 8, AccountingLine::exitCode)
+        .add("DerivedExitCode", 15, ofJob(Sacct::highestOfSteps))
         .add("Submit", 19, ofBoth(job -> SlurmTimes.date(caller, job.submittedAtMs(), "Unknown")))
         .add(
             "Start",
             19,
-            ofBoth(
-                job ->
-                    SlurmTimes.date(
-                        caller, job.startedAtMs(), job.end() == null ? "Unknown" : "None")))
-        .add("End", 19, ofBoth(job -> SlurmTimes.date(caller, job.endedAtMs(), "Unknown")))
-        .add("Elapsed", 10, ofBoth(job -> SlurmTimes.full(job.elapsedSeconds())))
-        .add("ElapsedRaw", 10, ofBoth(SlurmJob::elapsedSeconds))
+            line ->
+                SlurmTimes.date(
+                    caller, line.startedAtMs(), line.job().end() == null ? "Unknown" : "None"))
+        .add("End", 19, line -> SlurmTimes.date(caller, line.endedAtMs(), "Unknown"))
+        .add("Elapsed", 10, line -> SlurmTimes.full(line.elapsedSeconds()))
+        .add("ElapsedRaw", 10, AccountingLine::elapsedSeconds)
         .add(
             "Timelimit",
             10,
@@ -169,16 +170,19 @@ public final class Sacct implements SlurmProgram {
             ofJob(
                 job ->
                     job.limitSeconds().map(limit -> Long.toString(limit / 60)).orElse("UNLIMITED")))
-        .add("CPUTime", 10, ofBoth(job -> SlurmTimes.full(job.cpus() * job.elapsedSeconds())))
-        .add("CPUTimeRAW", 10, ofBoth(job -> job.cpus() * job.elapsedSeconds()))
-        .add("TotalCPU", 10, ofBoth(job -> cpuTime(job.end() == null ? 0 : job.end().cpuMs())))
-        .add("AllocCPUS", 10, ofBoth(SlurmJob::cpus))
-        .add("NCPUS", 10, ofBoth(SlurmJob::cpus))
-        .add("ReqCPUS", 8, ofBoth(SlurmJob::cpus))
+        .add("CPUTime", 10, line -> SlurmTimes.full(line.cpus() * line.elapsedSeconds()))
+        .add("CPUTimeRAW", 10, line -> line.cpus() * line.elapsedSeconds())
+        .add("TotalCPU", 10, line -> cpuTime(line.cpuMs()))
+        .add("AllocCPUS", 10, AccountingLine::cpus)
+        .add("NCPUS", 10, AccountingLine::cpus)
+        .add("ReqCPUS", 8, AccountingLine::cpus)
         .add("NNodes", 8, _ -> 1)
         .add("AllocNodes", 10, _ -> 1)
         .add("ReqNodes", 8, _ -> 1)
-        .add("NTasks", 8, line -> line.step() ? "1" : "")
+        .add(
+            "NTasks",
+            8,
+            line -> line.step() == null ? (line.isStep() ? "1" : "") : line.step().ranks())
         .add("NodeList", 15, ofBoth(job -> job.host().isEmpty() ? "None assigned" : job.host()))
         .add(
             "ReqMem",
@@ -203,25 +207,36 @@ public final class Sacct implements SlurmProgram {
         .add("MaxDiskWrite", 12, _ -> "");
   }
 
-  private static Function<Line, Object> ofBoth(Function<SlurmJob, Object> value) {
+  private static Function<AccountingLine, Object> ofBoth(Function<SlurmJob, Object> value) {
     return line -> value.apply(line.job());
   }
 
-  private static Function<Line, Object> ofJob(Function<SlurmJob, Object> value) {
-    return line -> line.step() ? "" : value.apply(line.job());
+  private static Function<AccountingLine, Object> ofJob(Function<SlurmJob, Object> value) {
+    return line -> line.isStep() ? "" : value.apply(line.job());
   }
 
-  private static String cpuTime(long ms) {
+  private static String highestOfSteps(SlurmJob job) {
+    return job.end() == null
+        ? "0:0"
+        : job.end().steps().stream()
+                .mapToInt(step -> requireNonNullElse(step.exitCode(), 0))
+                .max()
+                .orElse(0)
+            + ":0";
+  }
+
+  static String cpuTime(long ms) {
     String full = SlurmTimes.full(ms / 1000);
     return ms == 0 || ms >= 3_600_000 ? full : "%s.%03d".formatted(full.substring(3), ms % 1000);
   }
 
-  private static String peakMemory(Line line, String unit) {
+  /** Steps share the job's memory, so each shows the job's peak. */
+  private static String peakMemory(AccountingLine line, String unit) {
     SlurmJob.End end = line.job().end();
-    return line.step() && end != null ? size(end.peakMemoryMb(), unit) : "";
+    return line.isStep() && end != null ? size(end.peakMemoryMb(), unit) : "";
   }
 
-  private static String size(long mb, String unit) {
+  static String size(long mb, String unit) {
     double amount = Math.scalb((double) mb, 10 * (1 - "KMGT".indexOf(unit)));
     return String.format(
         Locale.ROOT, amount == Math.rint(amount) ? "%.0f%s" : "%.2f%s", amount, unit);

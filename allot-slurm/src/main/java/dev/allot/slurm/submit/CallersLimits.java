@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /** The caller's soft resource limits, which a job gets unless {@code --propagate} names fewer. */
 final class CallersLimits {
   /** What {@code ulimit -Sa} printed in the launcher, before Java could change any. */
-  private static final String VARIABLE = "ALLOT_SLURM_LIMITS";
+  static final String VARIABLE = "ALLOT_SLURM_LIMITS";
 
   /** Slurm's names, with the options of {@code ulimit}. */
   private enum Limit {
@@ -38,7 +38,10 @@ final class CallersLimits {
 
   /** As under Slurm, a peer's hard limit wins, and says so only if the option asked for more. */
   static String inShell(SlurmOptions options, SlurmCaller caller) {
-    String printed = caller.variable(VARIABLE).orElse("");
+    return inShell(options, caller.variable(VARIABLE).orElse(""));
+  }
+
+  static String inShell(SlurmOptions options, String printed) {
     var code = new StringBuilder();
     for (Limit limit : chosen(options.value("propagate").orElse(""))) {
       Matcher soft =

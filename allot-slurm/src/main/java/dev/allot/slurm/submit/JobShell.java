@@ -16,11 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bash code that runs around a user's program, for all that is known only on its peer. */
-final class JobShell {
+public final class JobShell {
   private JobShell() {}
 
   /** Sets the variables of the job. {@code elementId} is the code that numbers an element. */
@@ -49,37 +48,47 @@ final class JobShell {
     return mask.map(digits -> "umask " + digits + "\n");
   }
 
-  /** Opens the files of a step's {@code --output} and {@code --error}. */
-  static String redirections(SlurmOptions options) throws IOException {
-    return redirections(options, _ -> false);
+  /** Defines the function {@code allot_srun}. */
+  public static String srun() throws IOException {
+    return resource("srun.sh");
   }
 
-  /** Those of a script. A file that is its alone is fenced against its earlier attempts. */
+  /** Opens a script's files. One that is its alone is fenced against its earlier attempts. */
   static String redirectionsOfScript(SlurmOptions options) throws IOException {
-    return redirections(options, file -> !options.has("array") || file.differsByElement());
-  }
-
-  private static String redirections(SlurmOptions options, Predicate<FilePattern> fenced)
-      throws IOException {
-    String mode = options.value("open-mode").orElse("truncate");
-    if (!mode.matches("(?i)a(ppend)?|t(runcate)?")) {
-      throw SlurmError.invalid("open-mode", mode);
-    }
+    checkOpenMode(options);
     Function<FilePattern, String> open =
-        file ->
-            "allot_open %s %s\n"
-                .formatted(
-                    file.inShell(),
-                    appends(options) ? "append" : fenced.test(file) ? "fence" : "empty");
+        file -> {
+          boolean fenced = !options.has("array") || file.differsByElement();
+          return "allot_open %s %s\n"
+              .formatted(file.inShell(), appends(options) ? "append" : fenced ? "fence" : "empty");
+        };
     return resource("open.sh")
         + file(options, "output")
             .map(open)
             .map(code -> code + "exec >&$allot_opened 2>&1 {allot_opened}>&-\n")
+            .map(code -> code + "export " + SlurmCaller.STDOUT_VARIABLE + "=$allot_path\n")
             .orElse("")
         + file(options, "error")
             .map(open)
             .map(code -> code + "exec 2>&$allot_opened {allot_opened}>&-\n")
+            .map(code -> code + "export " + SlurmCaller.STDERR_VARIABLE + "=$allot_path\n")
             .orElse("");
+  }
+
+  /**
+   * Becomes the command, with pipes in place of those files, since a script that opened /dev/stderr
+   * would otherwise empty them. A peer of 0.8.0 cannot do that.
+   */
+  static String execBehindRelays(String command) {
+    return "[[ ! -x ${%1$s:-} ]] || exec \"$%1$s\" %2$s %3$s\nexec %3$s\n"
+        .formatted(SlurmCaller.SRUN_VARIABLE, SlurmCaller.RELAY_OPTION, command);
+  }
+
+  static void checkOpenMode(SlurmOptions options) {
+    String mode = options.value("open-mode").orElse("truncate");
+    if (!mode.matches("(?i)a(ppend)?|t(runcate)?")) {
+      throw SlurmError.invalid("open-mode", mode);
+    }
   }
 
   static String input(SlurmOptions options) {
@@ -90,7 +99,7 @@ final class JobShell {
     return options.value("open-mode").orElse("").matches("(?i)a.*");
   }
 
-  private static Optional<FilePattern> file(SlurmOptions options, String name) {
+  static Optional<FilePattern> file(SlurmOptions options, String name) {
     Optional<String> file = options.value(name).filter(text -> !text.isEmpty());
     // Slurm would find no such folder. Here it would be made, and nobody would look in it.
     if (file.orElse("").matches("(?s)(~|.*\\$[{(a-zA-Z_]).*/.*")) {

@@ -18,21 +18,12 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a step in a job from outside it, with the caller's variables and folder, as Slurm does. */
 record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
-  /** A step with a terminal has only its first rank, and waits for no other step. */
-  static final String TERMINAL_STEP =
-      """
-      allot_earlier=("$ALLOT_SLURM_STEPS"/step.*)
-      allot_id=$((${#allot_earlier[@]} - 1))
-      until command -p mkdir "$ALLOT_SLURM_STEPS/step.$allot_id" 2>/dev/null; do
-        [[ -d $ALLOT_SLURM_STEPS/step.$((allot_id++)) ]] || exit 1
-      done
-      export SLURM_STEP_ID=$allot_id SLURM_STEPID=$allot_id
-      """;
+  /** Shell code that becomes a step, on the terminal that it has. */
+  static final String ON_TERMINAL = "allot_srun --pty -- \"$@\"\n";
 
   /** The caller's own would name another job's, or another machine's. */
   private static final String OF_THE_JOB =
@@ -58,25 +49,24 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
 
   /** The job's own srun runs it, so it is like any other step there. */
   int runStep() throws IOException {
-    String shims =
-        caller
-            .variable(SlurmCaller.SHIMS_VARIABLE)
-            .orElseThrow(
-                () ->
-                    new SlurmError("for --jobid, use the srun that `allot slurm install` writes"));
-    Stream<String> typed =
-        options.typed().settings().stream()
-            .filter(each -> !each.name().matches("jobid|chdir"))
-            .map(each -> "--" + each.name() + (each.value().isEmpty() ? "" : "=" + each.value()));
-    String srun = ShellText.words(Stream.concat(Stream.of(shims + "/srun"), typed).toList());
-    try (RemoteCommand step = enter(caller.client(), "exec " + srun + " -- \"$@\"\n", null)) {
+    String code = step(options.typed().only(each -> !each.name().matches("jobid|chdir")));
+    try (RemoteCommand step = enter(caller.client(), code, null)) {
       return codeOf(foreground().run(step));
     }
   }
 
+  /** Shell code that becomes a step with these options, and runs {@code "$@"} there. */
+  static String step(SlurmOptions options) {
+    List<String> words =
+        options.settings().stream()
+            .map(each -> "--" + each.name() + (each.value().isEmpty() ? "" : "=" + each.value()))
+            .toList();
+    return "allot_srun " + ShellText.words(words) + " -- \"$@\"\n";
+  }
+
   /** {@code code} is bash, and runs {@code "$@"}. */
   int runOn(LocalTerminal terminal, String code) throws IOException {
-    try (RemoteCommand step = enter(caller.client(), TERMINAL_STEP + code, terminal.size())) {
+    try (RemoteCommand step = enter(caller.client(), code, terminal.size())) {
       return codeOf(foreground().runOn(terminal, step));
     }
   }
@@ -89,7 +79,8 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
         JobShell.prologue(caller, "allot_element=" + job.rawId() + "\n", variables.get("TMPDIR"));
     variables.keySet().removeIf(name -> name.matches(OF_THE_JOB));
     caller.variable("TERM").ifPresent(name -> variables.putIfAbsent("TERM", name));
-    List<String> words = new ArrayList<>(List.of("/bin/bash", "-c", prologue + code, "srun"));
+    List<String> words =
+        new ArrayList<>(List.of("/bin/bash", "-c", prologue + JobShell.srun() + code, "srun"));
     job.indexes().forEach(index -> words.add(index.toString()));
     words.addAll(options.operands());
     String folder = caller.folder().resolve(options.value("chdir").orElse("")).toString();

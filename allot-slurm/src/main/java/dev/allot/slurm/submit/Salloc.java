@@ -78,6 +78,7 @@ public final class Salloc implements SlurmProgram {
     variables.clear();
     variables.putAll(caller.environment());
     variables.remove(SlurmCaller.STEPS_VARIABLE);
+    variables.remove(SlurmCaller.SRUN_VARIABLE);
     held.variables()
         .forEach(
             (name, value) -> {

@@ -75,9 +75,8 @@ public final class Sbatch implements SlurmProgram {
         "command -p cat >\"$allot_script\" || exit\n"
             + JobShell.redirectionsOfScript(options)
             + JobShell.input(options)
-            + "exec "
-            + ShellText.words(script.interpreter())
-            + " \"$allot_script\" \"$@\"\n";
+            + JobShell.execBehindRelays(
+                ShellText.words(script.interpreter()) + " \"$allot_script\" \"$@\"");
     byte[] bytes =
         caller
             .variable(SlurmCaller.SHIMS_VARIABLE)

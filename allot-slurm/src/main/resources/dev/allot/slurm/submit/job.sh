@@ -15,7 +15,7 @@ export SLURM_CPUS_ON_NODE=${SLURM_CPUS_ON_NODE:-$ALLOT_SLOTS} SLURM_TASK_PID=$$ 
 export SLURM_JOB_CPUS_PER_NODE=$SLURM_CPUS_ON_NODE ALLOT_SLURM_STEPS=$TMPDIR/.slurm
 [[ -z ${ALLOT_DEVICES_GPU:-} ]] || export SLURM_JOB_GPUS=$ALLOT_DEVICES_GPU
 ((ALLOT_ATTEMPT == 1)) || export SLURM_RESTART_COUNT=$((ALLOT_ATTEMPT - 1))
-# Scripts empty their temporary folder, so it lies beside the steps' own.
+# Scripts empty their temporary folder, so it lies beside the script's own.
 command -p mkdir -p "$ALLOT_SLURM_STEPS" "$SLURM_TMPDIR" || exit
 TMPDIR=$SLURM_TMPDIR
 allot_script=$ALLOT_SLURM_STEPS/slurm_script

@@ -1,11 +1,11 @@
-# shellcheck shell=bash
-# allot_open FILE append|empty|fence opens an output file as the descriptor $allot_opened. Even an
-# emptied file is appended to, as several streams and ranks may share it.
+# shellcheck shell=bash disable=SC2034
+# allot_open FILE append|empty|fence opens an output file as the descriptor $allot_opened, and names
+# it in $allot_path. Even an emptied file is appended to, as several streams and jobs may share it.
 allot_open() {
   local allot_file=$1 allot_how=$2 allot_own=${ALLOT_FENCE:-$ALLOT_ATTEMPT} allot_kept allot_earlier
   # Streams that are open already have output that is not this caller's to remove.
   [[ $1 != /dev/std* && $1 != /dev/fd/* && $1 != /proc/*/fd/* ]] || allot_how=append
-  [[ -z ${allot_emptied:-} && ! $1 -ef /dev/stdout ]] || allot_how=append
+  [[ ! $1 -ef /dev/stdout ]] || allot_how=append
   [[ -f $1 || ! -e $1 ]] || allot_how=append
   [[ $1 != ?*/* ]] || command -p mkdir -p -- "${1%/*}"
 
@@ -27,5 +27,7 @@ allot_open() {
     echo "a later attempt of job $SLURM_JOB_ID has taken over $1" >&2
     exit 1
   fi
+  allot_path=$1
+  [[ $1 == /* ]] || allot_path=$PWD/$1
   [[ $allot_how == append ]] || : >|"/dev/fd/$allot_opened"
 }

@@ -14,10 +14,15 @@ import dev.allot.cli.output.TaskTable;
 import dev.allot.client.AllotClient;
 import dev.allot.gateway.pool.PeerNames;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,6 +31,11 @@ import picocli.CommandLine.Option;
 abstract class ListingCommand extends Subcommand {
   private static final int TASKS_PER_PART = 1_000;
   private static final int TASKS_ON_A_TERMINAL = 1_000;
+
+  /** Each takes a call, and a message to its worker. */
+  private static final int MOST_ASKED_FOR_USE = 200;
+
+  private static final int CALLS_AT_ONCE = 32;
 
   @Option(
       names = "--state",
@@ -70,6 +80,7 @@ abstract class ListingCommand extends Subcommand {
     Iterator<Task> tasks = Iterators.transform(Iterators.limit(all, most), this::shown);
     var table = new TaskTable();
     Iterator<List<Task>> parts = Iterators.partition(tasks, json ? 1 : TASKS_PER_PART);
+    var asked = new AtomicInteger();
     do {
       List<Task> part = Iterators.getNext(parts, List.of());
       if (json) {
@@ -77,7 +88,7 @@ abstract class ListingCommand extends Subcommand {
           printJson(task);
         }
       } else {
-        table.print(part, out());
+        table.print(withUse(client, part, asked), out());
       }
       if (out().checkError()) {
         return FAILED;
@@ -89,6 +100,29 @@ abstract class ListingCommand extends Subcommand {
               "There are more. `allot job list` counts them, and --limit or a pipe lists them.");
     }
     return OK;
+  }
+
+  private static List<Task> withUse(AllotClient client, List<Task> part, AtomicInteger asked) {
+    List<Task> shown = new ArrayList<>(part);
+    IntStream.range(0, part.size())
+        .filter(at -> part.get(at).state() == Task.State.RUNNING)
+        .filter(_ -> asked.getAndIncrement() < MOST_ASKED_FOR_USE)
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                CALLS_AT_ONCE, at -> Map.entry(at, withUse(client, part.get(at)))))
+        .forEach(read -> shown.set(read.getKey(), read.getValue()));
+    return shown;
+  }
+
+  /** A listing lacks the figures, and is worth more than they are. */
+  private static Task withUse(AllotClient client, Task listed) {
+    try {
+      Task read = client.task(listed.id());
+      return read.cpuMs() == null ? listed : read;
+    } catch (ApiException _) {
+      return listed;
+    }
   }
 
   /** A table has no use for the request, which can be most of a task's size. */

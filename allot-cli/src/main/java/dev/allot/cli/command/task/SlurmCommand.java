@@ -48,7 +48,7 @@ public final class SlurmCommand extends Subcommand {
     SlurmTool tool =
         SlurmTool.named(name).orElseThrow(() -> usage("there is no Slurm command '" + name + "'"));
     Stdio stdio = host().stdio();
-    String file = host().variable(SlurmShims.OUTPUT_VARIABLE).orElse(null);
+    String file = host().variable(SlurmCaller.OUTPUT_VARIABLE).orElse(null);
     var out =
         new PrintStream(
             new BufferedOutputStream(file == null ? stdio.out() : new FileOutputStream(file)),

@@ -1,0 +1,282 @@
+package dev.allot.exec.step;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Step;
+import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.OutputRelays;
+import dev.allot.exec.entry.Entrance;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.slurm.StepRequest;
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.submit.StepPlan;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one Slurm job's srun, on a socket in its cell. Being in the cell is the right to call, so
+ * a step needs no token, no API and no other peer.
+ */
+public final class JobSteps implements AutoCloseable {
+  private static final String PROGRAM = "srun";
+
+  /** Each takes a thread. Further ones wait to be accepted. */
+  private static final int MOST_CALLS = 1024;
+
+  /** The peer holds them for each call and each rank, outside the job's limit on memory. */
+  private static final long MOST_HELD_BYTES = 64 << 20;
+
+  private final Cell cell;
+  private final Entrance entrance;
+  private final Map<String, String> ofJob = new TreeMap<>();
+  private final Consumer<List<Long>> onRelays;
+  private final Executor threads;
+  private final SrunProgram program = new SrunProgram();
+  private final StepTurns turns = new StepTurns();
+  private final AtomicInteger numbers = new AtomicInteger();
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final Semaphore calls = new Semaphore(MOST_CALLS);
+  private final Set<Descriptor> sockets = new HashSet<>();
+  private final TreeMap<Integer, Step> steps = new TreeMap<>();
+  private @Nullable Descriptor ofRelays;
+  private @Nullable String outputFailure;
+  private volatile boolean closed;
+
+  /** {@code onRelays} gets the pids, in the cell, of the processes that write the job's files. */
+  public JobSteps(
+      Cell cell,
+      Entrance entrance,
+      Map<String, String> variables,
+      Consumer<List<Long>> onRelays,
+      Executor threads) {
+    this.cell = cell;
+    this.entrance = entrance;
+    variables.forEach(
+        (name, value) -> ofJob.put(name, new String(value.getBytes(UTF_8), ISO_8859_1)));
+    this.onRelays = onRelays;
+    this.threads = threads;
+  }
+
+  /** Empty unless sbatch or srun sent a task with these variables. */
+  public static Map<String, String> variablesFor(
+      @Nullable Map<String, String> given, CellFiles files) {
+    return given != null && StepPlan.isJob(given) && files.image() == null
+        ? Map.of(SlurmCaller.SRUN_VARIABLE, files.inside().resolve(PROGRAM).toString())
+        : Map.of();
+  }
+
+  /** Call it before the task has a process. */
+  public void open(UnixAccount account) throws IOException {
+    CellFiles files = cell.files();
+    files.addProgram(PROGRAM, program.build(files.inside()), account);
+    Path socket = files.onHost().resolve(SrunProgram.SOCKET);
+    Files.deleteIfExists(socket);
+    Descriptor listener = Descriptor.listen(socket);
+    var _ = own(listener);
+    threads.execute(() -> accept(listener));
+    CellFiles.reserve(socket, account);
+  }
+
+  private synchronized boolean own(Descriptor socket) {
+    return !closed && sockets.add(socket);
+  }
+
+  private synchronized void release(Descriptor socket) {
+    sockets.remove(socket);
+    socket.close();
+  }
+
+  private void accept(Descriptor listener) {
+    try {
+      while (true) {
+        calls.acquire();
+        Descriptor connection = listener.accept();
+        threads.execute(() -> serve(connection));
+      }
+    } catch (IOException | InterruptedException _) {
+      // The job has ended. Otherwise its further steps fail to connect, and say so.
+    } finally {
+      release(listener);
+    }
+  }
+
+  private void serve(Descriptor connection) {
+    var srun = new SrunProcess(connection);
+    boolean kept = false;
+    try (var room = new Room()) {
+      try {
+        kept = own(connection) && answer(program.read(connection, room), srun, room);
+      } catch (IOException | ApiException e) {
+        srun.exit(1, "srun: error: " + e.getMessage() + "\n");
+      } catch (RuntimeException | StackOverflowError e) {
+        // The job wrote all that was read, and must not be able to stop its peer.
+        srun.exit(1, "srun: error: the job's peer cannot make sense of this call: " + e + "\n");
+      }
+    } catch (IOException | InterruptedException _) {
+      // If srun still runs, it says that it has lost the peer.
+    } finally {
+      if (!kept) {
+        release(connection);
+      }
+      calls.release();
+    }
+  }
+
+  /** One call's part of {@link #MOST_HELD_BYTES}. */
+  private final class Room implements SrunProgram.Charge, AutoCloseable {
+    long bytes;
+
+    @Override
+    public void add(long more) throws IOException {
+      bytes += more;
+      if (heldBytes.addAndGet(more) > MOST_HELD_BYTES) {
+        throw new IOException(
+            "the arguments and variables of this job's steps and ranks are over %d MiB in all"
+                .formatted(MOST_HELD_BYTES >> 20));
+      }
+    }
+
+    @Override
+    public void close() {
+      heldBytes.addAndGet(-bytes);
+    }
+  }
+
+  /** Returns whether the connection is still needed. */
+  private boolean answer(SrunProgram.Request request, SrunProcess srun, Room room)
+      throws IOException, InterruptedException {
+    List<String> words = request.words();
+    if (words.size() > 1 && words.getFirst().equals(SlurmCaller.RELAY_OPTION)) {
+      return relay(words.subList(1, words.size()), request.variables(), srun);
+    }
+    StepRequest.Answer answer =
+        StepRequest.answer(words, request.variables(), ofJob, numbers::getAndIncrement);
+    StepPlan plan = answer.plan();
+    srun.print(1, answer.out());
+    srun.print(2, answer.err());
+    if (plan == null) {
+      srun.exit(answer.code(), "");
+    } else if (plan.onOwnTerminal()) {
+      StepPlan.Rank only = plan.ranks(List.of()).getFirst();
+      srun.become(only.command(), only.variables());
+    } else {
+      run(plan, srun, room);
+    }
+    return false;
+  }
+
+  private void run(StepPlan plan, SrunProcess srun, Room room)
+      throws IOException, InterruptedException {
+    StepTurns.Turn turn = turns.take(plan.needs(), () -> closed || srun.hasEnded());
+    if (turn == null) {
+      return;
+    }
+    var step = new RunningStep(plan, srun, cell.processes());
+    Step begun = plan.begunAt(System.currentTimeMillis());
+    note(begun);
+    int code = 1;
+    boolean ran = false;
+    try {
+      room.add(room.bytes * begun.ranks());
+      code = step.run(turn.gpus(), entrance, threads);
+      ran = true;
+      code = code == 0 && step.lostOutput() ? 1 : code;
+    } finally {
+      turns.giveBack(turn);
+      Integer kept = ran || !srun.hasEnded() ? Integer.valueOf(code) : null;
+      note(begun.ended(System.currentTimeMillis(), kept, step.cpuMs()));
+    }
+    String lost = "srun: error: some output of step " + plan.id() + " could not be written\n";
+    srun.exit(code, step.lostOutput() ? lost : "");
+  }
+
+  /** A success makes way first, as a result must stay small. */
+  private synchronized void note(Step step) {
+    steps.put(step.number(), step);
+    if (steps.size() > Step.MOST_KEPT) {
+      steps.remove(
+          steps.descendingMap().values().stream()
+              .filter(each -> Integer.valueOf(0).equals(each.exitCode()))
+              .findFirst()
+              .map(Step::number)
+              .orElse(steps.lastKey()));
+    }
+  }
+
+  /** Null if none has begun. */
+  public synchronized @Nullable List<Step> steps() {
+    return steps.isEmpty() ? null : List.copyOf(steps.values());
+  }
+
+  /** Starts the job's script behind {@link OutputRelays}, which report on the connection. */
+  private boolean relay(List<String> command, Map<String, String> variables, SrunProcess srun)
+      throws IOException {
+    synchronized (this) {
+      if (ofRelays != null) {
+        throw new IOException("the job's script has begun already");
+      }
+    }
+    onRelays.accept(
+        srun.relay(
+            name(variables.get(SlurmCaller.STDOUT_VARIABLE)),
+            name(variables.get(SlurmCaller.STDERR_VARIABLE)),
+            ofJob.containsKey("SLURM_OPEN_MODE") || ofJob.containsKey("SLURM_ARRAY_TASK_COUNT")));
+    synchronized (this) {
+      if (closed || ofRelays != null) {
+        return false;
+      }
+      ofRelays = srun.connection();
+    }
+    srun.become(command, variables);
+    return true;
+  }
+
+  private static @Nullable String name(@Nullable String bytes) {
+    return bytes == null ? null : new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  }
+
+  /** Why one of the job's files lacks some of what it wrote. Ask after {@link #close}. */
+  public synchronized @Nullable String outputFailure() {
+    return outputFailure;
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      sockets.forEach(socket -> socket.shutDown(Linux.SHUT_RDWR));
+      if (ofRelays != null) {
+        outputFailure = failureOn(ofRelays);
+        release(ofRelays);
+      }
+    }
+    calls.release();
+  }
+
+  private static @Nullable String failureOn(Descriptor connection) {
+    try {
+      ByteBuffer said = connection.read();
+      return said == null ? null : OutputRelays.failureIn(UTF_8.decode(said).toString());
+    } catch (IOException _) {
+      return null;
+    }
+  }
+}

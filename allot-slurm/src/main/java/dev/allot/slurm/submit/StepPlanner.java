@@ -1,0 +1,146 @@
+package dev.allot.slurm.submit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmError;
+import dev.allot.slurm.common.SlurmOptions;
+import dev.allot.slurm.common.SlurmProgram;
+import dev.allot.slurm.common.SlurmSyntax;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Is srun inside a job. It runs in the job's peer, and only checks the step and plans it. */
+public final class StepPlanner implements SlurmProgram {
+  /** If it is set, the options are complete, and no variable stands for one. */
+  public static final String NO_OPTIONS_VARIABLE = "ALLOT_SLURM_AS_TYPED";
+
+  /** A rank gets these of the job's variables, even if the script has removed them. */
+  private static final String OF_THE_JOB =
+      "SLURM_(JOB_.*|SUBMIT_.*|CLUSTER_NAME|[CG]PUS_ON_NODE|TASKS_PER_NODE)|ALLOT_SLURM_SRUN";
+
+  private final SlurmCaller caller;
+  private final Map<String, String> variables;
+  private final Map<String, String> ofJob;
+  private final IntSupplier numbers;
+  private @Nullable StepPlan plan;
+
+  public StepPlanner(
+      SlurmCaller caller,
+      Map<String, String> variables,
+      Map<String, String> ofJob,
+      IntSupplier numbers) {
+    this.caller = caller;
+    this.variables = new TreeMap<>(variables);
+    this.ofJob = ofJob;
+    this.numbers = numbers;
+  }
+
+  /** Null if there is no step to run. */
+  public @Nullable StepPlan plan() {
+    return plan;
+  }
+
+  @Override
+  public SlurmSyntax syntax() {
+    return SubmitSyntax.ofSrun();
+  }
+
+  @Override
+  public int run(SlurmOptions given) throws IOException {
+    SlurmOptions options = withinJob(Srun.checked(given, caller));
+    String job = variables.getOrDefault("SLURM_JOB_ID", "");
+    if (!options.value("jobid").orElse(job).equals(job)) {
+      throw new SlurmError("from inside a job, a step cannot start in another; use `allot exec`");
+    }
+    // The first line is the mask, and the rest is what CallersLimits reads.
+    String limits = requireNonNullElse(variables.remove(CallersLimits.VARIABLE), "");
+    String umask = limits.lines().findFirst().filter(mask -> mask.matches("[0-7]+")).orElse("022");
+    String settings =
+        JobShell.umaskOf(caller).orElse("umask " + umask + "\n")
+            + CallersLimits.inShell(options, limits);
+    String folder = absolute(variables.getOrDefault("PWD", "/"), options.value("chdir").orElse(""));
+    setVariables(options, job);
+    plan = new StepPlan(options, variables, folder, settings, cpus(), numbers);
+    return 0;
+  }
+
+  static String absolute(String folder, String path) {
+    return path.isEmpty() ? folder : path.startsWith("/") ? path : folder + "/" + path;
+  }
+
+  private SlurmOptions withinJob(SlurmOptions given) {
+    given
+        .lastOf("begin", "dependency", "hold", "signal")
+        .ifPresent(
+            option -> {
+              throw SlurmError.unsupported(option.source() + " for a step", "give it to sbatch");
+            });
+    boolean moreRanks = JobSize.of(given).tasks() > ofJob("SLURM_TASKS_PER_NODE");
+    SlurmOptions own = given.only(each -> !each.source().equals("SLURM_CPUS_PER_TASK"));
+    // More ranks may share the CPUs that the job asked for as one task.
+    SlurmOptions options = moreRanks ? own : given;
+    JobSize size = JobSize.of(options);
+    boolean asksMore = moreRanks || own.has("cpus-per-task");
+    if (asksMore && size.cpus() > cpus()) {
+      throw new SlurmError("Unable to create step: More processors requested than permitted");
+    }
+    if (size.gpus() > ofJob("SLURM_GPUS_ON_NODE")) {
+      throw new SlurmError("Unable to create step: Invalid generic resource (gres) specification");
+    }
+    return options;
+  }
+
+  private int cpus() {
+    return ofJob(ofJob.containsKey("SLURM_CPUS_ON_NODE") ? "SLURM_CPUS_ON_NODE" : "ALLOT_SLOTS");
+  }
+
+  private int ofJob(String variable) {
+    String text = ofJob.getOrDefault(variable, "");
+    return text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
+  }
+
+  private void setVariables(SlurmOptions options, String job) throws IOException {
+    variables.remove(NO_OPTIONS_VARIABLE);
+    variables.remove(SlurmCaller.SHIMS_VARIABLE);
+    List<String> exports = ExportOption.entries(options);
+    if (!ExportOption.passesAll(exports)) {
+      variables
+          .keySet()
+          .removeIf(
+              name ->
+                  name.matches("(?!SLURM|ALLOT_|CUDA_VISIBLE_DEVICES|TMPDIR)[a-zA-Z_]\\w*")
+                      && !exports.contains(name));
+    }
+    ofJob.forEach(
+        (name, value) -> {
+          if (name.matches(OF_THE_JOB)) {
+            variables.putIfAbsent(name, value);
+          }
+        });
+    String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    List.of("SLURMD_NODENAME", "SLURM_NODELIST", "SLURM_JOB_NODELIST", "SLURM_STEP_NODELIST")
+        .forEach(name -> variables.putIfAbsent(name, host));
+    List.of("SLURM_NNODES", "SLURM_JOB_NUM_NODES", "SLURM_STEP_NUM_NODES")
+        .forEach(name -> variables.put(name, "1"));
+    List.of("SLURM_CPUS_ON_NODE", "SLURM_JOB_CPUS_PER_NODE")
+        .forEach(name -> variables.putIfAbsent(name, Integer.toString(cpus())));
+    variables.put("SLURM_NODEID", "0");
+    variables.putIfAbsent("SLURM_JOBID", job);
+    options
+        .count("cpus-per-task")
+        .ifPresent(cpus -> variables.put("SLURM_CPUS_PER_TASK", cpus.toString()));
+    for (String entry : exports) {
+      String[] parts = entry.split("=", 2);
+      if (parts.length == 2 && !parts[0].isEmpty()) {
+        variables.put(parts[0], parts[1]);
+      }
+    }
+  }
+}

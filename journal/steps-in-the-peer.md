@@ -1,0 +1,49 @@
+# The peer runs a job's steps
+
+**The problem.** `srun` in a job started a JVM, under one lock, only to print 250 lines of shell, which then ran the ranks. Sixteen steps at once took 3.2 s, where Slurm takes 0.1 s. That shell kept the job's size and its steps' turns in variables and files that the script can change, so Snakemake 9, which removes the `SLURM_` variables, ran no job. Nobody knew the steps afterwards, and shell could never start a rank on another machine.
+
+## Who talks to the peer
+
+Only the last option was built. The others were judged by reading and arithmetic.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the shell, and cache the JVM's answer | About 0.5 s, with every other fault left. |
+| [`allot exec`](entering-a-task.md), through the pool | A step would need a token and a commit, and die with the peer that it called. |
+| A JVM on a socket in the cell | Sixteen JVMs are over a second on four cores, and each holds some 50 MB of the job's memory for the step's life. |
+| Bash on named pipes | Bash cannot open a Unix socket. Root would open paths that the job controls, and the copying and the signals would be shell again. |
+| **A proxy that the job starts itself** | Chosen. The launcher's [program of a few pages](launching-commands.md) gets a first list that connects to the cell's socket, and sends its arguments and variables. Its machine code did not change. |
+
+So a step has four parts:
+
+| Part | Code |
+| --- | --- |
+| The peer writes the program and a socket into the cell of each Slurm job | `JobSteps`, `SrunProgram` |
+| The peer reads the options, against the variables that the job began with | `StepRequest`, `StepPlanner`, `StepPlan` |
+| It waits for a turn, and enters each rank as `allot exec` would | `StepTurns`, `RunningStep`, `Entrance.enterRank` |
+| The program opens the files, writes the output, and reports signals | `SrunProcess`, `StepOutput` |
+
+- **The peer never reads or writes a user's file.** Root's writes would pass quotas, and go on while the job is frozen. The output comes back to a child of `srun`, in frames of whole lines of up to 4 KiB, which a pipe keeps whole beside other steps'.
+- **A secret in the program's file admits the caller.** Landlock does not stop a connection to a socket, and under an ordinary user's peer all lanes share an account. The caller's pid would not do, as a pid can be used again.
+- **Texts are bytes.** A step's arguments, variables and folder need not be UTF-8, so the peer reads them as Latin-1.
+- **A lone rank gets `srun`'s own input.** Slurm reads it ahead, so that `while read; do srun ...; done <list` runs one line. The shell code did not, and a change would have skipped work in silence. Several ranks do get it read ahead.
+- **A signal to the whole job must reach a rank once.** The shell waited half a second to see whether a witness had it too. The peer now counts its own broadcasts, for each rank from its start. A first draft counted for each step, and a rank that began just after a SIGTERM would have missed it.
+- **A few lines of shell remain** (`rank.sh`), for the limits, the folder and `SLURM_TASK_PID`. A list of calls cannot write a number as text.
+- **Nothing that a job sends may stop its peer.** Calls, ranks and the bytes held for them are bounded, and an exception in the parser ends only that call.
+
+## A script's own output
+
+`echo >/dev/stderr` in a script emptied its output file. The task's `stdout` option could not be used, as `%N` and an element's `%j` are known only on the peer. A `cat` started by the job's shell would be killed with the leftovers, and its failure would go untold. So the shell opens the files as before, and its last `exec` goes through the same program, which forks the [same relays](output-files-behind-a-pipe.md) and then becomes the script.
+
+## What the drawn test found
+
+`DrawnEntriesTest` draws steps and entries against a finish, an early end of the script, a kill, a SIGTERM, the peer's stop, a suspension and a lapse of the lease, in three modes of isolation. Its first run found that an entered command got 137, and not 125, when it was killed with a script's leftovers.
+
+## Costs, and where to go on
+
+1. **A step needs its peer's process.** Its output waits while the peer is stopped, and it cannot outlast a restart. The shell code could.
+2. **A data folder that is mounted `noexec` has no steps,** and its scripts have their output files themselves. The program could be a file of the installation, if the secret lay beside it.
+3. **Under Landlock alone, each rank is in a domain of its own,** so ranks cannot signal or trace each other or the script.
+4. **Ranks on other machines.** `RunningStep` knows a rank only by `EnteredCommand`'s methods and its listener, and those are the frames of `ExecFrame`. A remote rank needs that pair as an interface, a ticket from the member's worker, and `AsRank` in `EnterRun`. Its input must be copied, as that of several ranks is.
+5. **Workers with no pool key** need nothing new, since a step uses no token, API or message.
+6. A step inside a step gets a signal for steps twice. Steps share the job's meter, so none has a `MaxRSS` of its own.
