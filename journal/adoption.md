@@ -15,7 +15,10 @@ The shard **parks** a claim that has run for a minute. The removed worker freeze
 | Parked is stored, and never reads as unstarted. | A claim with no allowance used to be given back, so an at-most-once task would start twice. | `TAKE_A_PARKED_CLAIM_FOR_UNSTARTED`; the model's `GIVE_BACK_PARKED` and `GIVE_BACK_ADOPTED` |
 | Parking returns the escrow. | The removed incarnation would hold allowance for five minutes. | `KEEP_A_PARKED_CLAIMS_ESCROW`; `PARK_WITH_ESCROW` |
 | The root keeps the past use. | Other lanes would spend an hour's allowance that the task has yet to be charged. | `SPEND_WHAT_IS_OWED`, and a story without a mint |
-| Adoption needs permits. | A cap or a job's limit would be exceeded. | `ADOPT_BEYOND_A_CAP`, `ADOPT_BEYOND_A_JOBS_LIMIT`; `ADOPT_WITHOUT_PERMIT` |
+| Adoption needs its lane's permits. | A cap would be exceeded. | `ADOPT_BEYOND_A_CAP`; `ADOPT_WITHOUT_PERMIT` |
+| A parked item keeps its job's permit. | The next item of a `%1` array would run in the middle of it. | `FREE_A_PARKED_ITEMS_TURN` |
+| The wait ends at `lost_after`, or at the run's age. | A dead machine's tasks would wait for longer than the lane allows. | `IGNORE_LOST_AFTER`, `WAIT_FOR_LONGER_THAN_IT_RAN` |
+| A worker that stays out of touch kills its runs. | They would hold memory, GPUs and locks for ever. | `KEEP_A_RUN_FROZEN_FOR_EVER` |
 | Adoption escrows the past use. | The result would be unpaid, which stops the whole shard. | `ADOPT_WITHOUT_THE_PAST_USE`, in both |
 | A run thaws only on a committed grant. | Two attempts could run at once. | `THAW_BEFORE_THE_ADOPTION`, `ADOPT_BEFORE_THE_COMMIT`; `KEEP_OLD_ALLOWANCE`, `ADOPT_AFTER_TIMEOUT`, `ADOPT_BY_THE_FENCED` |
 | The heir holds outcomes until it is answered. | The shard would acknowledge and drop them. | `REPORT_BEFORE_THE_ADOPTION` |
@@ -24,7 +27,7 @@ The shard **parks** a claim that has run for a minute. The removed worker freeze
 
 `model/adopt.pml` holds in 6.1 million states, and each of its ten planted bugs is found.
 
-The swarm catches all eleven of its planted bugs. Seeds 1 to 360 pass, with 152 adoptions. `ADOPT_BEYOND_A_CAP` is the rarest: it took dozens of the seeds that adopt anything, where each of the others took at most six.
+In the first trial the swarm caught all eleven planted bugs of that time, and seeds 1 to 360 passed, with 152 adoptions. `ADOPT_BEYOND_A_CAP` is the rarest: it took dozens of the seeds that adopt anything, where each of the others took at most six.
 
 On real peers, in the scenario `long-tasks-outlast-silence`, one worker was cut off and another stopped for 25 s. All eight commands, four of them at most once, kept their process. They were adopted within 0.8 s of the healing. In the first run, the six charges that were read were 89.9 to 90.4 s, for 90 s of work.
 
@@ -40,6 +43,10 @@ These were weighed by reading. Only the choice was built.
 
 **Permits while parked.** Keeping them would be simpler, as adoption could never wait. But a dead machine would then hold a lane's cap for five minutes. So they are freed, and an adoption that lacks them must not starve. Its slots count as claimed in the report to the lane's decider, which then grants nothing into them, and its shard asks for permits with the urgency of an overdrawn one. Counting it as a running claim at once would reuse more code, but deadlocks: park four tasks under a cap of four, then their four replacements, and let both workers return.
 
+**A job's permit while parked.** It was first freed like a cap's, in "Park the long runs of a removed worker, and let its heir adopt them". The limit then held, but the order did not: item 2 of a `%1` array started while item 1 was half done, and item 1 went on after it. People use `%1` for steps that share files, so that is a wrong answer. A retry already keeps its turn through all its attempts, and a parked run now does too. That deleted the code by which an adoption asked its job's issuer. The price is that such an array stands still while it waits, as under Slurm.
+
+**When a worker that stays out of touch kills its runs.** It cannot tell a cut from an outage of the pool, in which nobody is removed and every run could go on. Never killing, as at first, leaves frozen processes with their GPUs and locks for ever. Killing at `lost_after` would make a dead switch cost a whole fleet its week-long runs after five minutes, and with `lost_after: 0` after seconds. Asking whether it hears other peers tells nothing, as a rack may be cut off together, and a dead switch leaves each peer alone. So it keeps a run for `lost_after` or for as long as that had run, whichever is longer, and five minutes more, which covers the slowest removal. An outage then destroys less of a run's work than it has already cost in time. The price is that an outage of over ten minutes now ends young runs, and those that run at most once end as `lost`.
+
 **Where the worker's disk is kept.** The view forgets a removed worker, so the claim stores its disk and node id from the grant on. That is about 20 bytes for each claim. Claims from before level 7 get them with the first view at that level.
 
 **An explicit state in place of the booleans.** The format only allows adding, and level 6 must still store `stopAsked` and `stopping`, so a stored enum would say the same twice. Parked is a record of its own, `Absence`, and `Claim.state()` stays the one place that reads them.
@@ -53,7 +60,7 @@ These were weighed by reading. Only the choice was built.
 ## What is left open
 
 - The heir is known by its disk, as all peers share one key. A worker's own credential belongs in `Claim.Custody` once there is one.
-- A worker that is still cut off cannot tell its removal from an outage of the pool, so it keeps its runs frozen for as long as that lasts. One that knows of its removal, and is not admitted again, kills them after `lost_after`.
+- A peer whose process is stopped for good kills nothing, so its runs stay frozen.
 - To serve a restart of the peer too, no message need change. The successor fills `Orphans` from the cells that it inherits, and the shard lowers `LEAST_RUN_MS` and parks the claims of a peer that restarts on purpose.
 
 ## Wrong guesses

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
+import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.PeerId;
@@ -162,6 +163,13 @@ public final class RunCalls {
       Task task, LongFunction<CallMessage> message, Class<R> type, Reply<R> reply) {
     if (task.state() != Task.State.RUNNING) {
       reply.fail(conflict("id: task " + task.id() + " is not running"));
+      return;
+    }
+    if (task.cause() == Explanation.Cause.SUSPENDED) {
+      reply.fail(
+          new ApiError(
+              ApiError.Code.UNAVAILABLE,
+              "task " + task.id() + " waits to go on, as its peer fell silent; see `allot why`"));
       return;
     }
     var worker = new PeerId(HexFormat.fromHexDigitsToLong(requireNonNull(task.peers()).getLast()));

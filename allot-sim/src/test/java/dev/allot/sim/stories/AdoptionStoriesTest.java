@@ -6,8 +6,10 @@ import static dev.allot.sim.stories.Stage.resultOf;
 import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Explanation;
+import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Task;
@@ -151,6 +153,62 @@ class AdoptionStoriesTest {
     stage.world.runForMs(18_000);
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
+  void aRunFromBeforeTheUpgradesFinishIsKeptToo() {
+    stage = stageOf(lane(1), host -> host.install(() -> new Release("0.8.0", 6, 6)));
+    for (SimulatedHost host : stage.pool.hosts()) {
+      host.machine().crash();
+      host.install(() -> Release.OWN);
+      stage.pool.start(host);
+      assertThat(stage.pool.await(requireNonNull(host.peer())::caughtUp, 30_000)).isTrue();
+    }
+    String id = start(ONCE);
+    assertThat(stage.view().level()).isEqualTo(6);
+    stage.call(PoolApi::finishUpgrade);
+    stage.world.runForMs(2_000);
+    Fabric.Split split = cut();
+    stage.world.runForMs(25_000);
+    split.heal();
+
+    assertSurvives(id);
+  }
+
+  @Test
+  void aCancelOfItsJobEndsIt() {
+    String id = start(LONG.toBuilder().job("j").maxRunning(1).build());
+    Fabric.Split split = cut();
+    stage.world.runForMs(25_000);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+    split.heal();
+    assertKilledUnthawed(id);
+  }
+
+  @Test
+  void aCallForItsRunIsRefusedAtOnceWithTheCause() {
+    String id = start(LONG);
+    cut();
+    stage.world.runForMs(25_000);
+
+    assertThatThrownBy(() -> stage.<Task>call((api, reply) -> api.requeue(id, 1, reply)))
+        .hasMessageContaining("fell silent");
+  }
+
+  @Test
+  void itsWaitDoesNotCountTowardItsTimeLimit() {
+    TaskRequest command = LONG.toBuilder().sleepMs(null).command(List.of("compute", "200")).build();
+    String id = start(command.toBuilder().timeLimitMs(205_000L).build());
+    Fabric.Split split = cut();
+    stage.world.runForMs(90_000);
+    split.heal();
+    stage.world.runForMs(120_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.task(id).attempts()).isOne();
   }
 
   @Test
