@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.Reply;
 import dev.allot.api.Explanation;
+import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.PeerId;
