@@ -1,5 +1,8 @@
 package dev.allot.dispatch;
 
+import org.jspecify.annotations.Nullable;
+import dev.allot.api.Since;
+import dev.allot.scheduler.StartDelay;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
@@ -18,13 +21,15 @@ public sealed interface DispatchMessage extends Message {
    *
    * @param vacancies of the workers whose home it is
    * @param lanes those for which it decides
+   * @param delays of those workers, and of any that have answered it late; null if there are none
    */
   record LoadReport(
       long sequence,
       List<ShardLoad> shards,
       List<Vacancy> vacancies,
       List<Trouble> troubles,
-      List<LaneReport> lanes)
+      List<LaneReport> lanes,
+      @Since(7) @Nullable List<StartDelay> delays)
       implements DispatchMessage, Message.Gossip {}
 
   /** Asks a relay for the latest reports that it has heard. */

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.scheduler.StartDelay;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -139,7 +140,7 @@ public final class Dispatcher {
       }
       case OwnerMessage.Noticed noticed -> {
         Shard shard = shard(noticed.shard());
-        if (shard == null || !shard.receive(from, noticed)) {
+        if (shard == null || !shard.receive(from, noticed, scheduler.slowWorkers())) {
           return;
         }
       }
@@ -241,7 +242,7 @@ public final class Dispatcher {
     }
     DispatchMessage.LoadReport report =
         new DispatchMessage.LoadReport(
-            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes());
+            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes(), ownDelays());
     if (!gossip.publish(report, scheduler.readings().idle())) {
       hear();
     }
@@ -255,6 +256,12 @@ public final class Dispatcher {
     }
     scheduleRound();
     context.loop().afterMs(TICK_MS, this::tick);
+  }
+
+  private @Nullable List<StartDelay> ownDelays() {
+    List<StartDelay> delays = homed.delays();
+    delays.addAll(scheduler.slowWorkers().seen());
+    return delays.isEmpty() || router.view().level() < 7 ? null : delays;
   }
 
   private List<Trouble> ownTroubles() {

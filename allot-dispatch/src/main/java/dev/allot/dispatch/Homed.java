@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.scheduler.StartDelay;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Vacancy;
@@ -37,6 +38,18 @@ final class Homed {
           }
         });
     return vacancies;
+  }
+
+  List<StartDelay> delays() {
+    List<StartDelay> delays = new ArrayList<>();
+    words.forEach(
+        (worker, word) -> {
+          Integer ms = word.spare().delayMs();
+          if (ms != null) {
+            delays.add(new StartDelay(worker, ms));
+          }
+        });
+    return delays;
   }
 
   List<Trouble> troubles() {

@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.scheduler.StartDelay;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
@@ -121,6 +123,12 @@ final class LoadTable {
   List<Vacancy> vacancies() {
     List<Vacancy> all = new ArrayList<>();
     notices.values().forEach(notice -> all.addAll(notice.report().vacancies()));
+    return all;
+  }
+
+  List<StartDelay> delays() {
+    List<StartDelay> all = new ArrayList<>();
+    notices.values().forEach(each -> all.addAll(requireNonNullElse(each.report().delays(), List.of())));
     return all;
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.scheduler.SlowWorkers;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -102,6 +103,7 @@ final class Scheduling {
         pool.ring().next(view.members(), view.slowPeers()),
         router.owners().stream().filter(router::answers).toList(),
         view.level());
+    pool.slowWorkers().follow(pool.ring(), peer.context().loop().nowMs());
     deciders.viewChanged(
         (owner, shard) -> router.ownerOf(shard).equals(owner) && router.answers(owner));
     parts.viewChanged();
@@ -150,6 +152,7 @@ final class Scheduling {
     List<LaneReport> reports =
         heard.read(peer.loadTable().notices(), pool.deciders(), peer.context().loop().nowMs());
     pool.hear(reports, peer.loadTable().vacancies());
+    pool.slowWorkers().hear(peer.loadTable().delays(), peer.context().loop().nowMs());
     deciders.gossipHeard();
   }
 
@@ -195,6 +198,10 @@ final class Scheduling {
 
   LaneReadings readings() {
     return pool;
+  }
+
+  SlowWorkers slowWorkers() {
+    return pool.slowWorkers();
   }
 
   Ring ring() {

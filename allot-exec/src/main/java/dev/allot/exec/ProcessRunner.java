@@ -1,5 +1,7 @@
 package dev.allot.exec;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.allot.api.Output;
@@ -82,6 +84,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final RightOfWay rightOfWay = new RightOfWay(runs, this::answer);
   private final MachineEnd machineEnd = new MachineEnd();
+  private final AtomicLong rehearsals = new AtomicLong();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
   /**
@@ -177,11 +180,22 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
+    rehearse(_ -> {});
+  }
+
+  @Override
+  public void rehearse(LongConsumer onLaunched) {
     TaskSpec task = TaskSpec.of(TaskRequest.command("", null, List.of("true")));
     Launch rehearsal =
-        Launch.of("rehearsal", 0, 0, task, 1, Map.of(), 0, null, REHEARSAL_MEMORY_MB);
+        Launch.of("rehearsal-" + rehearsals.incrementAndGet(), 0, 0, task, 1, Map.of(), 0, null, REHEARSAL_MEMORY_MB);
     // If it fails, the first real command tries again, and reports the fault.
-    new Attempt(rehearsal).begin().go(1, _ -> outputs.forget(rehearsal.taskId(), 0));
+    Attempt attempt = new Attempt(rehearsal).begin();
+    attempt.go(
+        1,
+        _ -> {
+          outputs.forget(rehearsal.taskId(), 0);
+          onLaunched.accept(attempt.run.launching().ownMicros());
+        });
   }
 
   @Override
@@ -235,6 +249,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
           () -> {
             Exit exit = execute(run, true);
             run.entrance().shut();
+            run.executed();
             runs.remove(run);
             if (run.endedWithin(BRIEF_NANOS)) {
               briefEndAtNanos = System.nanoTime();

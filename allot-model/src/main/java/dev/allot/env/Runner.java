@@ -1,5 +1,6 @@
 package dev.allot.env;
 
+import java.util.function.LongConsumer;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ExecRequest;
@@ -34,6 +35,9 @@ public interface Runner {
   default Prepared prepare(Launch launch) {
     return (speed, onExit) -> start(launch.withSpeed(speed), onExit);
   }
+
+  /** Launches a command that does nothing, and answers with the microseconds that this took. */
+  void rehearse(LongConsumer onLaunched);
 
   /**
    * Lets commands run for this long from now. Then all stand still, with no help from the peer,
@@ -136,7 +140,8 @@ public interface Runner {
       long jobId,
       boolean imagePinned,
       List<String> after,
-      int attemptsSkipped) {
+      int attemptsSkipped,
+      Rank rank) {
     public static final String GPU = "gpu";
 
     /** At full speed. */
@@ -168,19 +173,24 @@ public interface Runner {
           0,
           ImagePin.in(task.tags()) != null,
           task.job().awaited(WaitKind.SUCCESS),
-          0);
+          0,
+          Rank.SURE);
     }
 
     public Launch withSpeed(double first) {
-      return with(first, jobId, attemptsSkipped);
+      return with(first, jobId, attemptsSkipped, rank);
     }
 
     public Launch inJob(long id) {
-      return with(speed, id, attemptsSkipped);
+      return with(speed, id, attemptsSkipped, rank);
     }
 
     public Launch skipping(int attempts) {
-      return with(speed, jobId, attempts);
+      return with(speed, jobId, attempts, rank);
+    }
+
+    public Launch ranked(Rank next) {
+      return with(speed, jobId, attemptsSkipped, next);
     }
 
     /** Higher than that of any earlier attempt of the task. */
@@ -188,7 +198,7 @@ public interface Runner {
       return attemptsSkipped + attempt;
     }
 
-    private Launch with(double first, long job, int skipped) {
+    private Launch with(double first, long job, int skipped, Rank next) {
       return new Launch(
           name,
           acceptedAtMs,
@@ -206,7 +216,8 @@ public interface Runner {
           job,
           imagePinned,
           after,
-          skipped);
+          skipped,
+          next);
     }
 
     public String taskId() {
@@ -235,6 +246,15 @@ public interface Runner {
       }
       return variables;
     }
+  }
+
+  /** The order in which launches go ahead, if they must wait for each other. */
+  enum Rank {
+    /** Its lane is within its sure share. */
+    SURE,
+    /** Its lane asks for no more than it is due. */
+    MODEST,
+    BACKLOG
   }
 
   /** A command that waits for one of these two calls. If the peer dies first, it never runs. */
@@ -298,6 +318,14 @@ public interface Runner {
       return new Exit(CANNOT_RUN, "", "", null, 0, 0, fault, mayHaveRun, false, 0, 0, 0);
     }
   }
+
+  /**
+   * The way from a run's start to its command's first instruction, so far.
+   *
+   * @param inLineMicros for which it waited behind other launches
+   * @param ownMicros the rest, but for any time that it was frozen, or that its files took
+   */
+  record Launching(long inLineMicros, long ownMicros, boolean over) {}
 
   /** A piece of a run's output, from {@code offset}, which is later than asked if some was cut. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -387,6 +415,8 @@ public interface Runner {
 
     /** Calls back if it gives up all that it holds well before its exit is told. */
     default void whenVacated(Runnable onVacated) {}
+
+    Launching launching();
 
     /** How long in all it waited for the peer: to be started, or to have its output taken. */
     long heldUpMicros();

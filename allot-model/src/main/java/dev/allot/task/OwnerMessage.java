@@ -50,8 +50,14 @@ public sealed interface OwnerMessage extends Message {
    *
    * @param vacant its slots that are free, in place of any earlier count
    * @param trouble why it takes no tasks, if an operator should know
+   * @param delayMs how long an urgent task would wait for it; null if it is as quick as any
    */
-  record Spare(int vacant, List<Offer> offers, @Nullable String trouble) implements OwnerMessage {
+  record Spare(int vacant, List<Offer> offers, @Nullable String trouble, @Since(7) @Nullable Integer delayMs) implements OwnerMessage {
+    /** The delay of a worker that has yet to show its speed. */
+    public static final int UNPROVEN_MS = 200;
+
+    public static final int MOST_DELAY_MS = 1_000;
+
     /** How the one trouble begins that a waiting task's explanation names too. */
     public static final String NO_CPU_CGROUP = "cannot slow commands, as it has no CPU cgroup";
   }

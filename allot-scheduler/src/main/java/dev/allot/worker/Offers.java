@@ -32,6 +32,7 @@ final class Offers {
   private final PeerRoom room;
   private final HeldTasks held;
   private final LaunchHealth health;
+  final LaunchDelay delay;
   private final BooleanSupplier takesWork;
   private final long memoryOfSlotMb;
   private final OpenOffers open;
@@ -40,6 +41,7 @@ final class Offers {
 
   private int toldVacant;
   private @Nullable String toldTrouble;
+  private int toldDelayMs;
   private long toldHomeAtMs;
   private boolean settling;
 
@@ -60,6 +62,7 @@ final class Offers {
     this.takesWork = takesWork;
     memoryOfSlotMb = Shape.memoryOfSlotMb(runner.memoryMb(), slots);
     open = new OpenOffers(context.loop());
+    delay = new LaunchDelay(context.loop(), runner, this::tellOfDelay);
   }
 
   /**
@@ -128,6 +131,9 @@ final class Offers {
 
   void review() {
     open.lapse();
+    if (takesWork.getAsBoolean()) {
+      delay.rehearseIfDue();
+    }
     tellHome(context.loop().nowMs() - toldHomeAtMs >= REMIND_MS);
   }
 
@@ -150,6 +156,21 @@ final class Offers {
     }
   }
 
+  private void tellOfDelay() {
+    if (isNews(delayMs())) {
+      tellHome(false);
+    }
+  }
+
+  private int delayMs() {
+    int ms = delay.ms();
+    return router.view().level() >= 7 && takesWork.getAsBoolean() ? ms : 0;
+  }
+
+  private boolean isNews(int delayMs) {
+    return Math.max(delayMs, toldDelayMs) > 2 * Math.min(delayMs, toldDelayMs);
+  }
+
   /** Offers what is not on offer yet, and corrects the home's count of free slots. */
   private void tellHome(boolean again) {
     int vacant = unoffered();
@@ -159,12 +180,14 @@ final class Offers {
     }
 
     String trouble = health.trouble();
-    boolean news = vacant != toldVacant || !Objects.equals(trouble, toldTrouble);
-    if (!spare.isEmpty() || news || (again && trouble != null)) {
+    int delayMs = delayMs();
+    boolean news = vacant != toldVacant || isNews(delayMs) || !Objects.equals(trouble, toldTrouble);
+    if (!spare.isEmpty() || news || (again && (trouble != null || delayMs > 0))) {
+      toldDelayMs = delayMs;
       toldTrouble = trouble;
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
-      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble));
+      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble, delayMs > 0 ? delayMs : null));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.worker;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Output;
@@ -130,7 +131,15 @@ final class TaskRun {
             assignment.team().account(),
             limitMb)
         .skipping(assignment.skipped())
-        .inJob(assignment.jobId());
+        .inJob(assignment.jobId())
+        .ranked(rankOf(assignment.standing()));
+  }
+
+  private static Runner.Rank rankOf(Standing standing) {
+    if (!standing.modest()) {
+      return Runner.Rank.BACKLOG;
+    }
+    return standing.guaranteed() ? Runner.Rank.SURE : Runner.Rank.MODEST;
   }
 
   void start(
@@ -237,6 +246,12 @@ final class TaskRun {
   /** The time that it would have taken to come this far at full speed. */
   private double progressMicros(RunClock.Reading now) {
     return Math.max(now.givenMicros(), process == null ? 0 : (double) ownMicros(process));
+  }
+
+  /** Empty if it has none, or one whose launch has work of the task's own. */
+  Optional<Runner.Run> plainProcess() {
+    boolean plain = launch.process().image() == null && launch.process().files() == null;
+    return Optional.ofNullable(plain ? process : null);
   }
 
   void whenVacated(Runnable onVacated) {

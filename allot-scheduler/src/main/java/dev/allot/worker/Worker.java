@@ -290,11 +290,14 @@ public final class Worker {
 
   private void reviewLater() {
     boolean contended = room.crowded() || held.slots() > 0;
+    long afterMs = contended ? REVIEW_MS / 2 : REVIEW_MS;
+    long dueAtMs = context.loop().nowMs() + afterMs;
     context
         .loop()
         .afterMs(
-            contended ? REVIEW_MS / 2 : REVIEW_MS,
+            afterMs,
             () -> {
+              offers.delay.timerWasLate(context.loop().nowMs() - dueAtMs);
               review();
               reviewLater();
             });
@@ -309,6 +312,7 @@ public final class Worker {
     }
     if (lostTouch != frozen) {
       frozen = lostTouch;
+      offers.delay.doubt();
       frozenAtMs = context.loop().nowMs();
       context
           .trace()
@@ -524,6 +528,7 @@ public final class Worker {
     if (execution.started()) {
       sickness.starts(execution);
       execution.run().whenVacated(() -> vacated(execution));
+      execution.run().plainProcess().ifPresent(offers.delay::watch);
     }
   }
 

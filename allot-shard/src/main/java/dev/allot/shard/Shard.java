@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -316,8 +317,8 @@ public final class Shard {
   }
 
   /** Answers whether that lets the worker be given tasks again. */
-  public boolean receive(PeerId worker, OwnerMessage.Noticed noticed) {
-    return outbox.answered(worker, noticed.upToClaim());
+  public boolean receive(PeerId worker, OwnerMessage.Noticed noticed, SlowWorkers slow) {
+    return outbox.answered(worker, noticed.upToClaim(), slow);
   }
 
   public void receive(OwnerMessage.NeverSent word) {

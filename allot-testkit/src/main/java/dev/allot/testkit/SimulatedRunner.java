@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import java.util.function.LongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -69,7 +70,7 @@ final class SimulatedRunner implements Runner {
     run.advance(preparedMicros);
     run.launching = commands.launchWorkMicros > 0;
     if (run.launching) {
-      launcher.add(
+      run.turn = launcher.add(
           launch,
           () ->
               run.change(
@@ -165,6 +166,12 @@ final class SimulatedRunner implements Runner {
     run.collects = files != null && !files.globs().isEmpty();
     run.codeAtTerm = obliging ? 0 : TERMINATED_EXIT_CODE;
     return run;
+  }
+
+  @Override
+  public void rehearse(LongConsumer onLaunched) {
+    long micros = SPAWN_MICROS + commands.launchDelayMicros + commands.launchWorkMicros;
+    loop.afterMicros(micros, () -> onLaunched.accept(micros));
   }
 
   @Override
@@ -268,6 +275,7 @@ final class SimulatedRunner implements Runner {
     private boolean collects;
     private boolean storing;
     private boolean launching;
+    private SimulatedLauncher.@Nullable Turn turn;
     private boolean frozen;
     private boolean killed;
     private boolean ended;
@@ -352,6 +360,14 @@ final class SimulatedRunner implements Runner {
     @Override
     public void whenVacated(Runnable listener) {
       onVacated = listener;
+    }
+
+    @Override
+    public Launching launching() {
+      long micros = SPAWN_MICROS + commands.launchDelayMicros;
+      return turn == null
+          ? new Launching(0, micros, true)
+          : new Launching(turn.inLineMicros(), turn.ownMicros() + micros, !launching || ended);
     }
 
     @Override

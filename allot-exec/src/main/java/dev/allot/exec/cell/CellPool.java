@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.env.Runner;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.exec.host.TaskUser;
@@ -23,13 +24,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps cells between tasks, since making one costs several times as much as a short task. A cell
  * serves only the lane that first used it, so nothing that a task does to it reaches another team.
- * A few unused cells stand by for the next new lanes.
+ * A few unused cells stand by for urgent tasks.
  */
 public final class CellPool implements AutoCloseable {
   private static final int IDLE_CELLS_BEYOND_SLOTS = 128;
   private static final int MOST_SPARES = 4;
   private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
   private static final int MOST_TRIES = 3;
+  private static final Duration LONGEST_IN_LINE = Duration.ofSeconds(3);
 
   /** A cell whose plan is out of date will do in the end, but a failure will not. */
   private static final int MOST_TRIES_IF_FAILING = 6;
@@ -52,6 +54,13 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
+  /** How a launch waits, if a cell must be built for it. */
+  public interface Waiter {
+    Runner.Rank rank();
+
+    void setInLine(boolean inLine);
+  }
+
   private record Busy(Tenant tenant, Exposure exposure, long memoryBytes) {}
 
   private record Idle(Cell cell, Tenant tenant, long sinceNanos) {}
@@ -64,6 +73,8 @@ public final class CellPool implements AutoCloseable {
   /** The most recently used comes first. */
   private final Deque<Idle> idle = new ArrayDeque<>();
 
+  private final BuildLine line =
+      new BuildLine(Integer.getInteger("places", 1 + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)), LONGEST_IN_LINE);
   private final WarmCells warm;
   private final Deque<Cell> spares = new ArrayDeque<>();
   private final Map<Cell, Busy> busy = new ConcurrentHashMap<>();
@@ -83,11 +94,11 @@ public final class CellPool implements AutoCloseable {
    *
    * @param kind of the server that it may already hold
    */
-  public Cell take(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind)
+  public Cell take(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
       throws IOException {
     var exposure = new Exposure(cellMaker.isolation());
     try {
-      Cell cell = find(tenant, limits, kind);
+      Cell cell = find(tenant, limits, kind, waiter);
       cell.spareHidden(exposure);
       busy.put(cell, new Busy(tenant, exposure, limits.memoryBytes()));
       warm.claim(limits.memoryBytes());
@@ -98,17 +109,41 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
-  private Cell find(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind)
+  private Cell find(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
       throws IOException {
-    FilePlan.Viewer viewer = tenant.viewer();
-    FilePlan plan = cellMaker.currentPlan(viewer);
-    for (Cell ready = takeReady(tenant, kind); ready != null; ready = takeReady(tenant, kind)) {
+    boolean mayTakeSpare = waiter.rank() != Runner.Rank.BACKLOG || Boolean.getBoolean("allspares");
+    Cell ready = findReady(tenant, limits, kind, mayTakeSpare);
+    if (ready != null) {
+      return ready;
+    }
+    try (BuildLine.Turn turn = line.join(waiter.rank())) {
+      if (!turn.called()) {
+        waiter.setInLine(true);
+        turn.await();
+        waiter.setInLine(false);
+        // Brief tasks have left their cells by now.
+        ready = findReady(tenant, limits, kind, mayTakeSpare);
+      }
+      return ready != null ? ready : build(tenant, limits);
+    }
+  }
+
+  private @Nullable Cell findReady(
+      Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, boolean mayTakeSpare)
+      throws IOException {
+    FilePlan plan = cellMaker.currentPlan(tenant.viewer());
+    Cell ready;
+    while ((ready = takeReady(tenant, kind, mayTakeSpare)) != null) {
       if (ready.canServe(plan) && ready.groups().limitAgain(limits)) {
         return ready;
       }
       discard(ready);
     }
-    Cell made = create(plan, tenant, 1);
+    return null;
+  }
+
+  private Cell build(Tenant tenant, CellGroups.Limits limits) throws IOException {
+    Cell made = create(cellMaker.currentPlan(tenant.viewer()), tenant, 1);
     try {
       made.groups().limit(limits);
       return made;
@@ -185,7 +220,7 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Cell takeReady(Tenant tenant, ForkServer.@Nullable Kind kind) {
+  private synchronized @Nullable Cell takeReady(Tenant tenant, ForkServer.@Nullable Kind kind, boolean mayTakeSpare) {
     Cell serving = kind == null ? null : warm.take(tenant, kind);
     if (serving != null) {
       return serving;
@@ -201,7 +236,7 @@ public final class CellPool implements AutoCloseable {
       makingSpares = true;
       background.execute(this::makeSpares);
     }
-    return tenant.image() == null && tenant.viewer().equals(FilePlan.Viewer.USUAL)
+    return mayTakeSpare && tenant.image() == null && tenant.viewer().equals(FilePlan.Viewer.USUAL)
         ? spares.poll()
         : null;
   }
@@ -234,7 +269,10 @@ public final class CellPool implements AutoCloseable {
   private void makeSpares() {
     try {
       while (lacksSpares()) {
-        addSpare(cellMaker.createCell(cellMaker.currentPlan(FilePlan.Viewer.USUAL), null));
+        try (BuildLine.Turn turn = line.join(Runner.Rank.MODEST)) {
+          turn.await();
+          addSpare(cellMaker.createCell(cellMaker.currentPlan(FilePlan.Viewer.USUAL), null));
+        }
       }
     } catch (IOException _) {
       // The next task makes its own cell, and reports the fault if it lasts.

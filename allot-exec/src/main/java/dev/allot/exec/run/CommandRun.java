@@ -54,7 +54,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
-public final class CommandRun implements Runner.Run {
+public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private static final String NO_SPACE = "No space left on device";
 
   /** A copy of output that takes less is not worth suspending the task for. */
@@ -211,6 +211,26 @@ public final class CommandRun implements Runner.Run {
   public long unsureMs() {
     Supervision seen = supervision;
     return seen == null ? 0 : seen.cpu().unsureMs();
+  }
+
+  @Override
+  public Runner.Rank rank() {
+    return launch.rank();
+  }
+
+  @Override
+  public void setInLine(boolean inLine) {
+    times.setInLine(inLine);
+  }
+
+  @Override
+  public Runner.Launching launching() {
+    return times.launching();
+  }
+
+  /** Call it once nothing of the run is left. */
+  public void executed() {
+    times.endLaunch();
   }
 
   @Override
@@ -429,7 +449,7 @@ public final class CommandRun implements Runner.Run {
     long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
     var cellLimits = new CellGroups.Limits(memoryBytes, processLimit);
     ForkServer.Kind kind = kindOfServer(cellLimits);
-    Cell cell = launcher.cells().take(tenant, cellLimits, kind);
+    Cell cell = launcher.cells().take(tenant, cellLimits, kind, this);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
     long beganAtMs = System.currentTimeMillis();

@@ -1,5 +1,6 @@
 package dev.allot.exec.run;
 
+import dev.allot.env.Runner;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.LeaseTimer;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class RunTimes {
   /** A look that is later than this shows that the peer stood still. */
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A cell tells of a launch within this time. */
+  private static final long TOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(55);
 
   private final LeaseTimer lease;
   private final Wait blocked = new Wait();
@@ -29,6 +33,10 @@ final class RunTimes {
   private long backAtNanos;
   private boolean began;
   private boolean launched;
+  private boolean inLine;
+  private long lineNanos;
+  private long inLineSinceNanos;
+  private Runner.@Nullable Launching launching;
   private long lapsedNanos;
   private long fetchNanos;
   private long vacatedAtNanos;
@@ -62,6 +70,37 @@ final class RunTimes {
     fetchNanos = 0;
     askedAtNanos = System.nanoTime();
     goAtNanos = askedAtNanos;
+    lineNanos = 0;
+    inLineSinceNanos = askedAtNanos;
+  }
+
+  synchronized void setInLine(boolean next) {
+    long now = System.nanoTime();
+    lineNanos += inLine ? now - inLineSinceNanos : 0;
+    inLineSinceNanos = now;
+    inLine = next;
+  }
+
+  synchronized Runner.Launching launching() {
+    return launching != null ? launching : launchingSoFar(launched);
+  }
+
+  synchronized void endLaunch() {
+    launching = launchingSoFar(true);
+  }
+
+  private Runner.Launching launchingSoFar(boolean over) {
+    skipSuspension();
+    setInLine(inLine);
+    long now = System.nanoTime();
+    long untilNanos = launched ? beganAtNanos : now;
+    if (began && !launched) {
+      untilNanos = sentAtNanos + (suspended ? 0 : Math.max(0, now - TOLD_NANOS - sentAtNanos));
+    }
+    return new Runner.Launching(
+        TimeUnit.NANOSECONDS.toMicros(lineNanos),
+        TimeUnit.NANOSECONDS.toMicros(Math.max(0, untilNanos - askedAtNanos - lineNanos)),
+        over);
   }
 
   synchronized void setSuspended(boolean next) {

@@ -204,6 +204,10 @@ public final class BudgetedPart {
           || !offer.terms().occupancy().admits(bid, worker)
           || (pool.dues().contested(place) && !pool.dues().prefers(line.shape(), place))
           || awaitsNews(line, worker)
+          || (pool.slowWorkers().has(worker.id())
+              && urgent(line, now)
+              && calls.mayGoOn()
+              && mayStartWithin(now.callSlots()))
           || shuns(line, worker)) {
         break;
       }
@@ -226,6 +230,7 @@ public final class BudgetedPart {
           covered(line)
               ? calls.find(
                   line,
+                  urgent(line, now),
                   maySlowOthers(line, now),
                   worker -> !shuns(line, worker) && !awaitsNews(line, worker),
                   loop.nowMs())
@@ -238,6 +243,11 @@ public final class BudgetedPart {
         readLines();
       }
     }
+  }
+
+  /** Somebody waits for it. One that has asked to be near others needs their caches more. */
+  private static boolean urgent(Backlog.Line line, PartOrder.Budget now) {
+    return now.standing().modest() && !line.near();
   }
 
   private boolean maySlowOthers(Backlog.Line line, PartOrder.Budget now) {

@@ -77,9 +77,28 @@ final class RingCalls {
 
   /**
    * A free slot if one is known, or else a place beside other tasks if it {@code maySlowOthers}
-   * them.
+   * them. An {@code urgent} task goes to a slow worker only if no other will do. Where backlogs
+   * would fill the slots that it leaves free there, it had rather slow tasks on a quick one.
    */
   @Nullable Target find(
+      Backlog.Line line,
+      boolean urgent,
+      boolean maySlowOthers,
+      Predicate<Member> wanted,
+      long nowMs) {
+    Target quick = null;
+    if (urgent && pool.slowWorkers().any()) {
+      Predicate<Member> notSlow = peer -> !pool.slowWorkers().has(peer.id());
+      quick = among(line, maySlowOthers && pool.full(), notSlow.and(wanted), nowMs);
+      if (quick == null && maySlowOthers && !pool.full()) {
+        quick = among(line, false, wanted, nowMs);
+        quick = quick != null ? quick : among(line, true, notSlow.and(wanted), nowMs);
+      }
+    }
+    return quick != null ? quick : among(line, maySlowOthers, wanted, nowMs);
+  }
+
+  private @Nullable Target among(
       Backlog.Line line, boolean maySlowOthers, Predicate<Member> wanted, long nowMs) {
     Ring ring = pool.ring();
     Shape shape = line.shape();

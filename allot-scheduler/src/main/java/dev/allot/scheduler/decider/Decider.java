@@ -159,6 +159,7 @@ final class Decider {
     for (Bid bid : order.bids()) {
       ShapeQueue queue = queueOf(bid);
       if (!avoids(queue, offer.worker())
+          && !findsQuicker(queue, offer.worker())
           && !leavesToFirst(queue, worker, offer)
           && !order.wouldStaySlowed(
               queue, bid, offer.guaranteedSlots(), offer.terms().occupancy())) {
@@ -206,6 +207,7 @@ final class Decider {
           && queue.shape.fits(worker)
           && queue.shape.slotsOn(worker) <= terms.keptSlots()
           && !avoids(queue, worker.id())
+          && !findsQuicker(queue, worker.id())
           && order.mayStart(queue)
           && !leavesToFirst(queue, worker, offer)
           && !tally.anyFirstBefore(queue, first -> first.search.reserved.contains(worker.id()))
@@ -355,7 +357,7 @@ final class Decider {
     long round = peer.nextSerial();
     WorkerMessage.AskPrice ask = new WorkerMessage.AskPrice(round, order.bid(queue));
     for (PeerId worker :
-        queue.search.begin(round, queue, pool, each -> !avoids(queue, each), loop.nowMs())) {
+        queue.search.begin(round, queue, pool, each -> !avoids(queue, each), each -> findsQuicker(queue, each), loop.nowMs())) {
       peer.mail.tell(worker, ask);
     }
     peer.decideAgain(this, PRICES_AWAITED_MS);
@@ -557,6 +559,14 @@ final class Decider {
   private void send(PartState part, PartOrder letter) {
     tally.sent(part, letter, loop.nowMs());
     peer.mail.order(letter);
+  }
+
+  /** An urgent task leaves a slow worker's room to backlogs, until it has looked in vain. */
+  private boolean findsQuicker(ShapeQueue queue, PeerId worker) {
+    return account.modest
+        && pool.slowWorkers().has(worker)
+        && queue.search.obstacle() == null
+        && !queue.search.reserved.contains(worker);
   }
 
   /** Whether no shard would send such a task there now. */

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -44,6 +45,7 @@ public final class PoolPicture implements LaneReadings {
 
   final Rush.Seen rushes = new Rush.Seen();
 
+  private final SlowWorkers slowWorkers = new SlowWorkers();
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
   private boolean paused;
@@ -240,6 +242,10 @@ public final class PoolPicture implements LaneReadings {
 
   public Ring ring() {
     return ring;
+  }
+
+  public SlowWorkers slowWorkers() {
+    return slowWorkers;
   }
 
   public DeciderRing deciders() {

@@ -257,6 +257,10 @@ final class Prices {
       return Double.NEGATIVE_INFINITY;
     }
     worth -= hasChoice() && stops(quote) ? ALIKE : 0;
+    if (account.modest && pool.slowWorkers().has(quote.peer().id())) {
+      // Backlogs will fill the slots that it leaves free there.
+      worth -= free(quote) && pool.full() ? FREE : ALIKE / 2;
+    }
     return worth - costOfScarcity(quote) - (admitted ? 0 : 2 * FREE);
   }
 

@@ -89,27 +89,33 @@ final class RoomSearch {
     return seen >= fit.peers() || roundsInVain >= ROUNDS_AT_ONCE - 1;
   }
 
-  /** Begins a round, and answers the peers to ask. */
+  /** Begins a round, and answers the peers to ask. {@code slow} ones would hold the round up. */
   Set<PeerId> begin(
-      long serial, ShapeQueue queue, PoolPicture pool, Predicate<PeerId> wanted, long nowMs) {
+      long serial, ShapeQueue queue, PoolPicture pool, Predicate<PeerId> wanted, Predicate<PeerId> slow, long nowMs) {
     Ring ring = pool.ring();
     Set<PeerId> asked = new LinkedHashSet<>(reserved);
     int first = ring.after(queue.point);
     for (int count = 0; count < VACANCIES_ASKED && queue.fit.peers() > PEERS_ASKED; count++) {
-      Member vacant =
-          pool.vacancies()
-              .find(
-                  first, queue.shape, peer -> !asked.contains(peer.id()) && wanted.test(peer.id()));
+      Predicate<Member> open = peer -> !asked.contains(peer.id()) && wanted.test(peer.id());
+      Member vacant = pool.vacancies().find(first, queue.shape, open.and(peer -> !slow.test(peer.id())));
+      if (vacant == null && count == 0 && !pool.full()) {
+        vacant = pool.vacancies().find(first, queue.shape, open);
+      }
       if (vacant != null) {
         asked.add(vacant.id());
       }
     }
     BitSet places = queue.fit.places();
     int place = (first + step) % ring.size();
+    int skips = queue.fit.peers() / 2 - PEERS_ASKED;
     for (int count = Math.min(PEERS_ASKED, queue.fit.peers()); count > 0; count--) {
       int next = places.nextSetBit(place) < 0 ? places.nextSetBit(0) : places.nextSetBit(place);
       step += Math.floorMod(next - place, ring.size()) + 1;
       place = (next + 1) % ring.size();
+      if (slow.test(ring.at(next).id()) && skips-- > 0) {
+        count++;
+        continue;
+      }
       seen++;
       if (wanted.test(ring.at(next).id())) {
         asked.add(ring.at(next).id());

@@ -1,5 +1,6 @@
 package dev.allot.shard.claim;
 
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
@@ -33,6 +34,9 @@ final class RollCall {
   private static final long MOST_PATIENCE_MS = 5_000;
   private static final long FORGET_AFTER_MS = 10_000;
 
+  /** For this long after a late answer, urgent tasks go elsewhere and the others wait longer. */
+  private static final long LATE_FOR_MS = 20_000;
+
   /** A larger task is not worth sending twice. */
   private static final int MAX_CHARS_SHOWN = 8 << 10;
 
@@ -55,7 +59,9 @@ final class RollCall {
     long askedUpTo;
     long askedAtMs;
     long answeredUpTo;
+    long awaitedSinceMs;
     long earnedPatienceMs;
+    long lateUntilMs = Long.MIN_VALUE;
     boolean absent;
     Loop.@Nullable Timer timeout;
 
@@ -118,7 +124,7 @@ final class RollCall {
   }
 
   /** Answers whether the worker had been counted absent. */
-  boolean answered(PeerId worker, long upToClaim) {
+  boolean answered(PeerId worker, long upToClaim, SlowWorkers slow) {
     Called called = workers.get(worker);
     if (called == null) {
       return false;
@@ -131,11 +137,17 @@ final class RollCall {
       roundTripMs += (tookMs - roundTripMs) / 4;
     }
     boolean late = called.absent;
+    boolean awaited = called.timeout != null && upToClaim > called.answeredUpTo;
+    boolean slowly = late || (awaited && loop.nowMs() - called.awaitedSinceMs > usualPatienceMs());
     if (late) {
       // Or a worker that is far away, or busy, would never be given a task.
       called.earnedPatienceMs =
           2 * Math.max(patienceMs(called), sinceAskedMs < LONGEST_ROUND_TRIP_MS ? sinceAskedMs : 0);
       called.absent = false;
+    }
+    if (slowly) {
+      called.lateUntilMs = loop.nowMs() + LATE_FOR_MS;
+      slow.answeredLate(worker, Math.max(sinceAskedMs, usualPatienceMs()), called.lateUntilMs);
     }
     called.answeredUpTo = Math.max(called.answeredUpTo, upToClaim);
     release(worker, called);
@@ -176,6 +188,7 @@ final class RollCall {
     while (!called.held.isEmpty()) {
       if (called.held.getFirst().assignments().stream().anyMatch(called::unanswered)) {
         if (called.timeout == null) {
+          called.awaitedSinceMs = loop.nowMs();
           called.timeout = loop.afterMs(patienceMs(called), () -> giveUp(worker, called));
         }
         return;
@@ -200,9 +213,13 @@ final class RollCall {
   }
 
   private long patienceMs(Called called) {
+    long earnedMs = loop.nowMs() < called.lateUntilMs ? called.earnedPatienceMs : 0;
+    return Math.clamp(earnedMs, usualPatienceMs(), MOST_PATIENCE_MS);
+  }
+
+  private long usualPatienceMs() {
     long usualMs = (long) (PATIENCE_IN_ROUND_TRIPS * roundTripMs);
-    return Math.clamp(
-        Math.max(usualMs, called.earnedPatienceMs), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+    return Math.clamp(usualMs, LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
   }
 
   private void giveUp(PeerId worker, Called called) {

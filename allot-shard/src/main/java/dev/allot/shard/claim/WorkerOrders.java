@@ -1,5 +1,6 @@
 package dev.allot.shard.claim;
 
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
@@ -120,8 +121,8 @@ public final class WorkerOrders {
     rollCall.announce();
   }
 
-  public boolean answered(PeerId worker, long upToClaim) {
-    return rollCall.answered(worker, upToClaim);
+  public boolean answered(PeerId worker, long upToClaim, SlowWorkers slow) {
+    return rollCall.answered(worker, upToClaim, slow);
   }
 
   boolean absent(PeerId worker) {
