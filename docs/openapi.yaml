@@ -1593,6 +1593,7 @@ components:
         long_output: {$ref: "#/components/schemas/LongOutput"}
         long_stderr: {$ref: "#/components/schemas/LongOutput"}
         steps: {type: array, items: {$ref: "#/components/schemas/Step"}, description: "Up to 64 steps of a Slurm job. If there were more, the latest successes are left out."}
+        slow_start: {$ref: "#/components/schemas/SlowStart"}
     Step:
       type: object
       description: One call of `srun` in a Slurm job.
@@ -1606,6 +1607,18 @@ components:
         finished_at_ms: {type: integer, format: int64, description: "Missing while it runs, or if it ended with its job."}
         exit_code: {type: integer, description: The highest of its ranks. Missing unless they ended by themselves.}
         cpu_ms: {type: integer, format: int64, description: Given once it has ended.}
+    SlowStart:
+      type: object
+      description: The stages of a first attempt's start that took 50 ms or more.
+      required: [refused_ms, queued_ms, commit_ms, delivery_ms, held_ms, in_line_ms, launch_ms]
+      properties:
+        refused_ms: {type: integer, format: int64, description: "Until the last peer that had no room for it, or answered late, was given up."}
+        queued_ms: {type: integer, format: int64, description: Until it was given to its peer.}
+        commit_ms: {type: integer, format: int64, description: Until that was on three disks.}
+        delivery_ms: {type: integer, format: int64, description: Until its peer heard of it.}
+        held_ms: {type: integer, format: int64, description: "There, until a slot was free."}
+        in_line_ms: {type: integer, format: int64, description: Behind other launches.}
+        launch_ms: {type: integer, format: int64, description: "Its own launch, without the fetching of files or of an image."}
     LongOutput:
       type: object
       description: A stream that the result does not hold whole, as it is too long or is not text.

@@ -3,7 +3,7 @@
 import base64
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, field
 from typing import Any, Literal
 
 Json = dict[str, Any]
@@ -186,7 +186,8 @@ class Result:
 
     `output` and `stderr` are text, and but for `Client.run` only the last 4 KiB of each stream.
     `Client.output` gives the exact bytes, and `long_output` and `long_stderr` say where those are
-    if the text is not all. `files` is the digest of the set that it collected.
+    if the text is not all. `files` is the digest of the set that it collected. `slow_start` has the
+    milliseconds in each stage of a start that took 50 or more.
     """
 
     output: str
@@ -210,6 +211,7 @@ class Result:
     files: str | None = None
     long_output: LongOutput | None = None
     long_stderr: LongOutput | None = None
+    slow_start: dict[str, int] | None = field(default=None, hash=False)
 
     @property
     def slowing(self) -> str | None:

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param longOutput where all of its standard output is; null if {@code output} is all of it
  * @param longStderr the same for its standard error
  * @param steps those of a Slurm job; null if it ran none
+ * @param slowStart null if it started quickly, or if its wait was not timed
  */
 public record Result(
     @Nullable Integer exitCode,
@@ -51,7 +52,8 @@ public record Result(
     @Nullable String files,
     @Since(7) @Nullable LongOutput longOutput,
     @Since(7) @Nullable LongOutput longStderr,
-    @Since(7) @Nullable List<Step> steps) {
+    @Since(7) @Nullable List<Step> steps,
+    @Since(7) @Nullable SlowStart slowStart) {
   /** Begins the part of a success's reason that names the globs which matched nothing. */
   public static final String NOTHING_TO_COLLECT = "it left no file to collect for ";
 
@@ -74,6 +76,7 @@ public record Result(
         finishedAtMs,
         chargedMs,
         reason,
+        null,
         null,
         null,
         null,

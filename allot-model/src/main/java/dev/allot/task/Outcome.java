@@ -35,7 +35,8 @@ public record Outcome(
     @Nullable String files,
     @Since(7) @Nullable LongOutput longOutput,
     @Since(7) @Nullable LongOutput longErrors,
-    @Since(7) @Nullable List<Step> steps) {
+    @Since(7) @Nullable List<Step> steps,
+    @Since(7) @Nullable Prelude prelude) {
 
   /** Begins the reason of a launch that was declined for that. Peers store it, so it must stay. */
   public static final String STORE_AWAY = "the file store is out of reach";
@@ -50,6 +51,10 @@ public record Outcome(
    * @param lanes a few of those that started tasks beside it
    */
   public record Slowing(long forMs, long lostMs, List<Integer> lanes, double meanSpeed) {}
+
+  /** A run's time at its worker before its command began, as in {@link dev.allot.api.SlowStart}. */
+  @Since(7)
+  public record Prelude(long heldMs, long inLineMs, long launchMs) {}
 
   /** Only {@code RAN} is a result. */
   public enum Kind {
@@ -133,17 +138,17 @@ public record Outcome(
     return cause() == Cause.CANCELLED ? this : with(kind, Cause.CANCELLED.reason + "; " + own);
   }
 
-  /** Says where the streams are that its tails do not hold whole. */
-  public Outcome withLong(@Nullable LongOutput out, @Nullable LongOutput err) {
-    return out == null && err == null ? this : with(kind, reason, out, err, steps);
+  /** Says where the streams are that its tails do not hold whole, and how it began. */
+  public Outcome withDetails(@Nullable LongOutput out, @Nullable LongOutput err, Prelude before) {
+    return with(kind, reason, out, err, steps, before);
   }
 
   public Outcome withSteps(@Nullable List<Step> ran) {
-    return ran == null ? this : with(kind, reason, longOutput, longErrors, ran);
+    return ran == null ? this : with(kind, reason, longOutput, longErrors, ran, prelude);
   }
 
   private Outcome with(Kind otherKind, @Nullable String otherReason) {
-    return with(otherKind, otherReason, longOutput, longErrors, steps);
+    return with(otherKind, otherReason, longOutput, longErrors, steps, prelude);
   }
 
   private Outcome with(
@@ -151,7 +156,8 @@ public record Outcome(
       @Nullable String otherReason,
       @Nullable LongOutput out,
       @Nullable LongOutput err,
-      @Nullable List<Step> ran) {
+      @Nullable List<Step> ran,
+      @Nullable Prelude before) {
     return new Outcome(
         task,
         claim,
@@ -171,7 +177,8 @@ public record Outcome(
         files,
         out,
         err,
-        ran);
+        ran,
+        before);
   }
 
   public static Outcome peerFault(TaskRef task, long claim, String reason) {
@@ -189,6 +196,7 @@ public record Outcome(
         0,
         0,
         0,
+        null,
         null,
         null,
         null,
@@ -216,6 +224,7 @@ public record Outcome(
         0,
         null,
         obstacle,
+        null,
         null,
         null,
         null,

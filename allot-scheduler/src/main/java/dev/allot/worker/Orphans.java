@@ -61,7 +61,7 @@ public final class Orphans {
     Loop.Timer deadline = runs.remove(run);
     if (deadline != null) {
       deadline.cancel();
-      keep(run.shard, run.run().withLongOutput(outcome));
+      keep(run.shard, run.run().withDetails(outcome, run.arrivedAtMs));
     }
   }
 

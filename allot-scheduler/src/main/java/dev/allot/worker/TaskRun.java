@@ -272,14 +272,17 @@ final class TaskRun {
     return process != null && process.awaitsFileStore();
   }
 
-  /** Only a pool at level 7 may hear where the output is, and of steps. */
-  Outcome withLongOutput(Outcome outcome) {
-    return process == null
-        ? outcome
-        : outcome
-            .withSteps(process.steps())
-            .withLong(
-                process.longOutput(Output.Stream.STDOUT), process.longOutput(Output.Stream.STDERR));
+  /** Only a pool at level 7 may hear these. */
+  Outcome withDetails(Outcome outcome, long arrivedAtMs) {
+    long heldMs = startedAtMicros / 1000 - arrivedAtMs;
+    if (process == null) {
+      return outcome.withDetails(null, null, new Outcome.Prelude(heldMs, 0, 0));
+    }
+    Runner.Launching took = process.launching();
+    return outcome.withSteps(process.steps()).withDetails(
+        process.longOutput(Output.Stream.STDOUT),
+        process.longOutput(Output.Stream.STDERR),
+        new Outcome.Prelude(heldMs, took.inLineMicros() / 1000, took.ownMicros() / 1000));
   }
 
   boolean ending() {
@@ -597,6 +600,7 @@ final class TaskRun {
             slowing(last, frozenMicros, chargedMicros),
             null,
             process == null ? null : process.collected(),
+            null,
             null,
             null,
             null));

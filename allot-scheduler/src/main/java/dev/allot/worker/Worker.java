@@ -575,7 +575,7 @@ public final class Worker {
   }
 
   private void ended(Execution execution, Outcome bare) {
-    Outcome outcome = router.view().level() >= 7 ? execution.run().withLongOutput(bare) : bare;
+    Outcome outcome = router.view().level() >= 7 ? execution.run().withDetails(bare, execution.arrivedAtMs) : bare;
     sickness.ended(execution, outcome);
     if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
       room.succeeded(execution, outcome.peakMemoryMb());

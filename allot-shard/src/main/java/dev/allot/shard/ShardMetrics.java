@@ -223,7 +223,8 @@ public final class ShardMetrics {
         lanePart.purse().spentMs(),
         lanePart.waits.total(),
         lanePart.meter().evictions().totalMs(),
-        lanePart.meter().evictions().count());
+        lanePart.meter().evictions().count(),
+        lanePart.waits.slowStagesMs());
   }
 
   private long undelegatedAndLaneMs() {

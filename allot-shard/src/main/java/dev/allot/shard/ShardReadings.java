@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import java.util.Map;
 import dev.allot.shard.model.WaitCounts;
 import java.util.List;
 
@@ -45,5 +46,6 @@ public record ShardReadings(
       long spentMs,
       WaitCounts waits,
       long evictedMs,
-      long evictions) {}
+      long evictions,
+      Map<String, Long> slowStagesMs) {}
 }

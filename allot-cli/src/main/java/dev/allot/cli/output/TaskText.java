@@ -1,5 +1,6 @@
 package dev.allot.cli.output;
 
+import dev.allot.api.SlowStart;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -41,6 +42,7 @@ public final class TaskText {
     Long startedAtMs = result == null ? task.startedAtMs() : result.startedAtMs();
     table.addUnlessNull("started", startedAtMs == null ? null : Text.time(startedAtMs));
     if (result != null) {
+      table.addUnlessNull("slow start", stagesOf(result.slowStart()));
       table.add("finished", Text.time(result.finishedAtMs()));
       table.addUnlessNull("peer", result.peer());
       table.addUnlessNull("evictions", result.evictions());
@@ -89,6 +91,14 @@ public final class TaskText {
                   Text.count(requireNonNull(task.memoryLimitMb()))));
       table.add("peak memory", Text.count(requireNonNull(task.peakMemoryMb())) + " MiB");
     }
+  }
+
+  private static @Nullable String stagesOf(@Nullable SlowStart start) {
+    return start == null
+        ? null
+        : start.stages().entrySet().stream()
+            .map(stage -> stage.getKey().replace('_', ' ') + " " + Text.count(stage.getValue()))
+            .collect(Collectors.joining(", ", Text.count(start.total()) + " ms: ", ""));
   }
 
   private static @Nullable String placeOf(@Nullable LongOutput stream) {

@@ -247,6 +247,21 @@ final class PoolMetrics {
                     .sum(seconds(lane.waits().sumMs()))
                     .build()));
     metrics.add(histogram.build());
+    CounterSnapshot.Builder stages =
+        CounterSnapshot.builder()
+            .name("allot_lane_slow_start_seconds")
+            .help("Where the time of slow starts went, counted as their tasks end.");
+    lanes.forEach(
+        (labels, lane) ->
+            lane.slowStagesMs()
+                .forEach(
+                    (stage, ms) ->
+                        stages.dataPoint(
+                            CounterDataPointSnapshot.builder()
+                                .labels(labels.add("stage", stage))
+                                .value(seconds(ms))
+                                .build())));
+    metrics.add(stages.build());
   }
 
   private static ClassicHistogramBuckets coarsen(WaitCounts waits) {

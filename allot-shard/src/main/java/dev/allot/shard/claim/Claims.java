@@ -1,5 +1,6 @@
 package dev.allot.shard.claim;
 
+import dev.allot.api.SlowStart;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -126,7 +127,7 @@ public final class Claims {
     queue.lanePart.meter().told(claim.number(), standing);
     // A wait that the task asked for says nothing of the pool.
     if (claim.attempts().size() == 1 && !queue.mayHaveBeenKeptBack() && queue.limit == null) {
-      StartWaits.Pending wait = new StartWaits.Pending(monotonicMs(task.acceptedAtMs()));
+      StartWaits.Pending wait = new StartWaits.Pending(monotonicMs(task.acceptedAtMs()), monotonicMs(waiting.grantedAtMs()), loop.nowMs());
       firstWaits.put(claim.number(), wait);
       state.cache.batch.afterCommit(() -> wait.committed(loop.nowMs()));
     }
@@ -418,6 +419,11 @@ public final class Claims {
       return false;
     }
     noteStart(claim, outcome.startedAtMs(), outcome.meteredMs());
+    StartWaits.Pending wait = firstWaits.get(claim.number());
+    SlowStart slowStart =
+        wait == null || outcome.prelude() == null || state.level < 7
+            ? null
+            : queue.lanePart.waits.explain(wait, outcome.prelude());
     queue.lanePart.ended(queue, claim, outcome, loop.nowMs());
     if (!task.spec().process().isSleep()) {
       trackRecords.ended(queue.lanePart.lane(), state.shard, claim, outcome);
@@ -437,7 +443,7 @@ public final class Claims {
     if (again == null) {
       // The cancel may have been answered, so it stands whatever the worker saw first.
       Outcome last = claim.stopAsked() ? outcome.cancelled() : outcome;
-      results.finish(task, last.ending(), claim, resultOf(claim, last, chargeMs));
+      results.finish(task, last.ending(), claim, resultOf(claim, last, chargeMs, slowStart));
       if (!task.spec().process().isSleep()) {
         var result = new WorkerMessage.Decisive(claim.task(), claim.attempts().size());
         outbox.to(requireNonNull(claim.worker())).results().add(result);
@@ -448,11 +454,10 @@ public final class Claims {
 
   /** The time is the worker's, or 0 if the task has not started. */
   private void noteStart(Claim claim, long startedAtMs, long usedMs) {
-    StartWaits.Pending wait = startedAtMs == 0 ? null : firstWaits.remove(claim.number());
+    StartWaits.Pending wait = startedAtMs == 0 ? null : firstWaits.get(claim.number());
     if (wait != null) {
       long latestMs = loop.nowMs() - usedMs / claim.slots();
-      long waitMs = wait.untilMs(monotonicMs(startedAtMs), latestMs);
-      state.queueOf(claim.task()).lanePart.waits.record(waitMs);
+      state.queueOf(claim.task()).lanePart.waits.started(wait, monotonicMs(startedAtMs), latestMs);
     }
   }
 
@@ -493,7 +498,7 @@ public final class Claims {
         outcome.reason() == null ? null : CommandText.shortened(outcome.reason()));
   }
 
-  private Result resultOf(Claim claim, Outcome outcome, long chargeMs) {
+  private Result resultOf(Claim claim, Outcome outcome, long chargeMs, @Nullable SlowStart slowStart) {
     Outcome.Slowing slowing = outcome.slowing();
     boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
     return new Result(
@@ -520,7 +525,8 @@ public final class Claims {
         outcome.files(),
         outcome.longOutput(),
         outcome.longErrors(),
-        outcome.steps());
+        outcome.steps(),
+        slowStart);
   }
 
   private List<String> pathsOf(List<Integer> lanes) {
@@ -635,6 +641,7 @@ public final class Claims {
         null,
         /* outputLost= */ claim.attempts().isEmpty() ? null : Boolean.TRUE,
         evictionsOf(claim),
+        null,
         null,
         null,
         null,

@@ -1,18 +1,23 @@
 package dev.allot.shard.queue;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.allot.task.Outcome;
+import dev.allot.api.SlowStart;
 import dev.allot.shard.model.WaitCounts;
 import java.util.Arrays;
 
 /**
  * Counts one lane part's waits from a task's arrival at its shard until it first starts. It is only
  * for people to read. It begins again under each owner, and {@code WaitHistory} keeps the past.
- * Recording allocates nothing.
  */
 public final class StartWaits {
   /** {@link #recent} covers between one and two of these. */
   public static final long PERIOD_MS = 300_000;
 
   private final long[] buckets = new long[WaitCounts.BUCKETS];
+  private final Map<String, Long> slowStagesMs = new TreeMap<>();
   private long sumMs;
   private WaitCounts beforeLastPeriod = WaitCounts.NONE;
   private WaitCounts beforeThisPeriod = WaitCounts.NONE;
@@ -21,20 +26,57 @@ public final class StartWaits {
   /** The wait of a task whose claim is on its way, by the owner's monotonic clock. */
   public static final class Pending {
     private final long arrivedAtMs;
+    private final long returnedAtMs;
+    private final long grantedAtMs;
     private long committedAtMs;
+    private @Nullable Long startedAtMs;
 
-    public Pending(long arrivedAtMs) {
-      this.arrivedAtMs = arrivedAtMs;
+    /** {@code returnedAtMs} is when a worker last gave it back, if that was after its arrival. */
+    public Pending(long arrivedAtMs, long returnedAtMs, long grantedAtMs) {
+      this.arrivedAtMs = Math.min(arrivedAtMs, grantedAtMs);
+      this.returnedAtMs = Math.clamp(returnedAtMs, this.arrivedAtMs, grantedAtMs);
+      this.grantedAtMs = grantedAtMs;
+      committedAtMs = grantedAtMs;
     }
 
     public void committed(long atMs) {
       committedAtMs = atMs;
     }
 
-    /** A worker's clock may be off, but no task starts before its commit, or after it has run. */
-    public long untilMs(long startedAtMs, long latestMs) {
-      return Math.max(committedAtMs, Math.min(startedAtMs, latestMs)) - arrivedAtMs;
+  }
+
+  /** A worker's clock may be off, but no task starts before its commit, or after it has run. */
+  public void started(Pending wait, long atMs, long latestMs) {
+    if (wait.startedAtMs == null) {
+      wait.startedAtMs = Math.max(wait.committedAtMs, Math.min(atMs, latestMs));
+      record(wait.startedAtMs - wait.arrivedAtMs);
     }
+  }
+
+  /** Counts the stages of a start once its run has ended. Null if it was quick. */
+  public @Nullable SlowStart explain(Pending wait, Outcome.Prelude atWorker) {
+    if (wait.startedAtMs == null) {
+      return null;
+    }
+    var start =
+        new SlowStart(
+            wait.returnedAtMs - wait.arrivedAtMs,
+            wait.grantedAtMs - wait.returnedAtMs,
+            wait.committedAtMs - wait.grantedAtMs,
+            Math.max(0, wait.startedAtMs - atWorker.heldMs() - wait.committedAtMs),
+            atWorker.heldMs(),
+            atWorker.inLineMs(),
+            atWorker.launchMs());
+    if (start.total() < SlowStart.FROM_MS) {
+      return null;
+    }
+    start.stages().forEach((stage, ms) -> slowStagesMs.merge(stage, ms, Long::sum));
+    return start;
+  }
+
+  /** The time of all slow starts, by stage. */
+  public Map<String, Long> slowStagesMs() {
+    return new TreeMap<>(slowStagesMs);
   }
 
   /** A wait can seem negative, as clocks jump and the task may be from an earlier owner. */
