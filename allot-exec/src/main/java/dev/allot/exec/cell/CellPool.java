@@ -30,6 +30,7 @@ public final class CellPool implements AutoCloseable {
   private static final int IDLE_CELLS_BEYOND_SLOTS = 128;
   private static final int MOST_SPARES = 4;
   private static final Duration IDLE_LIFE = Duration.ofMinutes(5);
+  private static final int MOST_BUILDS = 8;
   private static final int MOST_TRIES = 3;
   private static final Duration LONGEST_IN_LINE = Duration.ofSeconds(3);
 
@@ -74,7 +75,7 @@ public final class CellPool implements AutoCloseable {
   private final Deque<Idle> idle = new ArrayDeque<>();
 
   private final BuildLine line =
-      new BuildLine(Integer.getInteger("places", 1 + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)), LONGEST_IN_LINE);
+      new BuildLine(1 + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_BUILDS), LONGEST_IN_LINE);
   private final WarmCells warm;
   private final Deque<Cell> spares = new ArrayDeque<>();
   private final Map<Cell, Busy> busy = new ConcurrentHashMap<>();
@@ -111,7 +112,7 @@ public final class CellPool implements AutoCloseable {
 
   private Cell find(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
       throws IOException {
-    boolean mayTakeSpare = waiter.rank() != Runner.Rank.BACKLOG || Boolean.getBoolean("allspares");
+    boolean mayTakeSpare = waiter.rank() != Runner.Rank.BACKLOG;
     Cell ready = findReady(tenant, limits, kind, mayTakeSpare);
     if (ready != null) {
       return ready;
