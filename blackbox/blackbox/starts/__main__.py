@@ -4,11 +4,15 @@ It replaces the pool's lanes. ALLOT_TOKEN must be the admin token, and ALLOT_CA 
 certificate. Twelve teams keep backlogs, some send a trickle of tasks each, and one is silent but
 for its jobs. Times are in ms, as median / p90 / p99 / longest. It exits with 1 on a wrong answer.
 To report on the seconds after faults, --save the run, and --read it with those windows.
+
+With --phases, sixty teams go through a site's day instead, and their shares are checked too. It
+prints a timetable. The faults are yours to make, by that or by --at.
 """
 
 import argparse
 import json
 import os
+import random
 import socket
 import sys
 import time
@@ -18,7 +22,7 @@ from dataclasses import asdict
 from functools import partial
 from pathlib import Path
 
-from blackbox.starts import figures, habits, pollers
+from blackbox.starts import figures, habits, phases, pollers
 from blackbox.starts.habits import Outcome
 from blackbox.starts.plain import PlainClient, Site
 from blackbox.starts.team import Membership, Team
@@ -30,6 +34,7 @@ TRICKLES_OF_A_KIND = 3
 # The silent team's share of the pool is this much larger than its job.
 SHARE_TO_SPARE = 1.25
 LARGEST_SHARE = 0.95
+LEAST_WAITING = 20
 PEERS_PINGED = 8
 PINGS_OF_EACH = 25
 PING_EVERY_S = 0.02
@@ -52,9 +57,17 @@ def arguments() -> argparse.Namespace:
     add("--per-s", type=float, default=5, help="the tasks a second of each trickle; default 5")
     add("--polls-at", type=int, metavar="SECOND", help="a team then polls for a minute")
     add("--pollers", type=int, default=1000, help="that team's clients; default 1000")
+    add("--phases", action="store_true", help="go through " + ", ".join(phases.DAY))
+    add("--scale", type=float, default=1, help="multiplies the lengths of phases and long tasks")
+    add("--at", nargs=2, action="append", default=[], metavar=("PHASE", "COMMAND"))
     add("--save", type=Path, metavar="FILE", help="write every task's times, as JSON")
     add("--read", type=Path, metavar="FILE", help="report on a saved run, and run nothing")
     options = parser.parse_args()
+    if options.phases:
+        options.jobs_at = []
+        options.seconds = options.scale * sum(seconds for seconds, _ in phases.DAY.values())
+    if any(not options.phases or name not in phases.DAY for name, _ in options.at):
+        parser.error("--at needs --phases, and the name of one of them")
     if not options.read and len(options.urls) <= len(options.jobs_at):
         parser.error("give a URL for each job, and at least one more")
     return options
@@ -64,8 +77,9 @@ def main() -> int:
     options = arguments()
     if options.read:
         saved = json.loads(options.read.read_text())
-        report(options, list(map(Outcome.from_json, saved["teams"])), saved["began"])
-        return 0
+        unfair = report(options, list(map(Outcome.from_json, saved["teams"])), saved["began"])
+        print(*unfair, sep="\n")
+        return 1 if unfair else 0
     return run(options)
 
 
@@ -77,15 +91,28 @@ def run(options: argparse.Namespace) -> int:
     slots = sum(peer["slots"] for peer in peers)
     job_size = options.job or slots // 5
     trickles = {f"{via}-{n + 1}": via for via in options.via for n in range(TRICKLES_OF_A_KIND)}
-    tokens = make_teams(admin, [*BACKLOGS, *trickles, POLLING], job_size / slots)
+    backlogs = phases.weights() if options.phases else dict.fromkeys(BACKLOGS, 1.0)
+    tokens = make_teams(
+        admin, backlogs | dict.fromkeys([*trickles, POLLING], 1.0), job_size / slots
+    )
 
     began = time.time()
     until = began + options.seconds
     print(f"{len(peers)} peers, {slots} slots; second 0 is Unix time {began:.1f}", flush=True)
-    backlog = partial(habits.backlog, waiting=slots // 4, lengths_ms=options.backlog_ms)
-    plans: dict[str, Callable[[Team], None]] = {
-        lane: partial(backlog, until=until) for lane in BACKLOGS
-    }
+    day = phases.timetable(began, options.scale) if options.phases else {}
+    for phase in day.values():
+        print(f"{phase.name} begins at second {phase.since - began:.0f}", flush=True)
+    plans: dict[str, Callable[[Team], None]] = {}
+    for lane, weight in backlogs.items():
+        plans[lane] = partial(
+            habits.backlog,
+            waiting=max(LEAST_WAITING, round(3 * slots * weight / sum(backlogs.values()))),
+            lengths_ms=partial(phases.lengths_ms, day["quickening"].since, options.scale)
+            if day
+            else partial(tuple, options.backlog_ms),
+            since=day["surge"].since + random.uniform(0, phases.ARRIVE_OVER_S) if day else began,
+            until=until,
+        )
     for lane, via in trickles.items():
         plans[lane] = partial(habits.trickle, via=via, per_s=options.per_s, until=until)
     if options.polls_at is not None:
@@ -111,17 +138,21 @@ def run(options: argparse.Namespace) -> int:
                 ),
                 habit,
                 until,
-                cancel=lane in BACKLOGS or (lane == SILENT and options.job_ms > 60_000),
+                cancel=lane in backlogs or (lane == SILENT and options.job_ms > 60_000),
             )
             for lane, habit in plans.items()
         ]
+        wrong: list[str] = []
+        faults = [phases.run_at(day[name], command, wrong) for name, command in options.at]
         habits.sleep_until(began + options.seconds / 2)
         trips = round_trips_s(site)
         outcomes = [team.result() for team in playing]
+    for fault in faults:
+        fault.join()
 
-    report(options, outcomes, began)
+    wrong += report(options, outcomes, began)
     print(f"GET /healthz: {figures.spread(trips)}")
-    wrong = [line for outcome in outcomes for line in outcome.wrong]
+    wrong += [line for outcome in outcomes for line in outcome.wrong]
     wrong += ledger_faults(admin)
     tasks = sum(len(outcome.starts) for outcome in outcomes)
     print(f"{tasks} tasks, {len(wrong)} wrong answers", *wrong[:WRONG_ANSWERS_SHOWN], sep="\n")
@@ -130,9 +161,9 @@ def run(options: argparse.Namespace) -> int:
     return 1 if wrong else 0
 
 
-def make_teams(admin: PlainClient, equals: list[str], job_part: float) -> dict[str, str]:
+def make_teams(admin: PlainClient, others: dict[str, float], job_part: float) -> dict[str, str]:
     share = min(LARGEST_SHARE, SHARE_TO_SPARE * job_part)
-    weights = dict.fromkeys(equals, 1.0) | {SILENT: round(len(equals) * share / (1 - share), 2)}
+    weights = others | {SILENT: round(sum(others.values()) * share / (1 - share), 2)}
     lanes = {lane: {"weight": weight} for lane, weight in weights.items()}
     admin.call("PUT", "/v1/lanes?force=true", {"lanes": lanes})
     run = time.time_ns()
@@ -162,7 +193,10 @@ def ledger_faults(admin: PlainClient) -> list[str]:
     return [f"spent plus held exceeds minted by {excess} ms"] if excess > 0 else []
 
 
-def report(options: argparse.Namespace, outcomes: list[Outcome], began: float) -> None:
+def report(options: argparse.Namespace, outcomes: list[Outcome], began: float) -> list[str]:
+    """Returns what is wrong with the shares."""
+    if options.phases and not options.window:
+        return report_day(phases.timetable(began, options.scale), outcomes)
     for window in options.window or [f"60-{options.seconds}"]:
         first, last = (began + float(second) for second in window.split("-"))
         for via in options.via:
@@ -175,7 +209,45 @@ def report(options: argparse.Namespace, outcomes: list[Outcome], began: float) -
     for team in outcomes:
         if team.lane == SILENT:
             print(*figures.each_job(team.starts, began), sep="\n")
-    print(figures.cpu_shares([team.starts for team in outcomes if team.lane in BACKLOGS]))
+    if not options.phases:
+        print(figures.cpu_shares([team.starts for team in outcomes if team.lane in BACKLOGS]))
+    return []
+
+
+def report_day(day: dict[str, phases.Phase], outcomes: list[Outcome]) -> list[str]:
+    weights = phases.weights()
+
+    def shares(since: float, until: float) -> tuple[str, float]:
+        slots = {
+            team.lane: figures.slots_held(team.starts, since, until)
+            for team in outcomes
+            if team.lane in weights
+        }
+        error = figures.share_error(slots, weights)
+        worst = "none is due enough to judge" if error is None else f"the worst is {error:.1%} off"
+        return f"backlogs hold {sum(slots.values()):.0f} slots, and {worst}", error or 0
+
+    for phase in day.values():
+        lanes = [
+            [start for start in team.starts if phase.since <= start.sent < phase.until]
+            for team in outcomes
+            if team.lane.startswith(habits.WAYS)
+        ]
+        starts = sum(
+            phase.since <= start.ran_from < phase.until and bool(start.reported)
+            for team in outcomes
+            for start in team.starts
+        )
+        target = f" (target for the p99: {phase.target_ms})" if phase.target_ms else ""
+        print(figures.waits(phase.name + target, lanes))
+        print("  slow starts:", figures.slow_stages(start for lane in lanes for start in lane))
+        rate = starts / (phase.until - phase.since)
+        print(f"  {rate:.0f} starts a second; {shares(phase.since, phase.until)[0]}")
+    since, until = day["steady"].since, day["rapid"].until
+    words, error = shares(since, until)
+    print(f"from steady on, {words}")
+    unfair = until - since >= phases.JUDGED_FROM_S and error > phases.MOST_SHARE_ERROR
+    return [f"a team is {error:.1%} off its share"] if unfair else []
 
 
 if __name__ == "__main__":

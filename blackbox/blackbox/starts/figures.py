@@ -1,12 +1,14 @@
 """What a run shows, as lines of text."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 from blackbox.starts.team import Start
 
 # The tasks of one job are sent within this time of each other, and jobs lie further apart.
 JOB_GAP_S = 3.0
+LEAST_JUDGED_SLOTS = 20
 
 
 def quantile_ms(seconds: Iterable[float], part: float) -> float:
@@ -41,6 +43,33 @@ def waits(title: str, lanes: list[list[Start]]) -> str:
         + (f", {unreported} unreported" if unreported else "")
         + (f", {len(repeated)} on lost peers: {spread(repeated)}" if repeated else "")
     )
+
+
+def slow_stages(starts: Iterable[Start]) -> str:
+    """By the pool's own account."""
+    stages: Counter[str] = Counter()
+    for start in starts:
+        stages.update(start.slow_start)
+    parts = (f"{name[:-3]} {ms / stages.total():.0%}" for name, ms in stages.most_common() if ms)
+    return ", ".join(parts) or "none"
+
+
+def slots_held(starts: Iterable[Start], since: float, until: float) -> float:
+    """A task's charge is spread evenly over its run."""
+    slot_s = sum(
+        start.charged_ms / 1000 * inside / (start.ran_until - start.ran_from)
+        for start in starts
+        if (inside := min(until, start.ran_until) - max(since, start.ran_from)) > 0
+    )
+    return slot_s / (until - since)
+
+
+def share_error(slots: dict[str, float], weights: dict[str, float]) -> float | None:
+    """That of the worst backlogged team. None if all are due too few slots to judge."""
+    unit = sum(slots.values()) / sum(weights.values())
+    dues = {lane: unit * weight for lane, weight in weights.items()}
+    judged = [lane for lane, due in dues.items() if due >= LEAST_JUDGED_SLOTS]
+    return max((abs(slots[lane] / dues[lane] - 1) for lane in judged), default=None)
 
 
 def each_job(starts: list[Start], began: float) -> list[str]:

@@ -3,7 +3,7 @@
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 
@@ -47,12 +47,21 @@ def play(given: Membership, habit: Callable[[Team], None], until: float, cancel:
     return Outcome(given.lane, list(team.starts.values()), wrong)
 
 
-def backlog(team: Team, *, waiting: int, lengths_ms: tuple[float, float], until: float) -> None:
+def backlog(
+    team: Team,
+    *,
+    waiting: int,
+    lengths_ms: Callable[[], Sequence[float]],
+    since: float,
+    until: float,
+) -> None:
+    sleep_until(since)
     client = PlainClient(team.given.site, team.given.token, BULK_LIMIT_S)
     while time.time() < until:
         lacking = min(TASKS_PER_REQUEST, waiting - (len(team.starts) - team.reports))
         if lacking > 0:
-            team.send(client.submit, [team.task(log_uniform(*lengths_ms)) for _ in range(lacking)])
+            lengths = lengths_ms()
+            team.send(client.submit, [team.task(log_uniform(*lengths)) for _ in range(lacking)])
         time.sleep(random.uniform(0, 2 * TOP_UP_EVERY_S))
 
 

@@ -41,6 +41,11 @@ class Start:
     host: str = ""
     cpu_ms: int = 0
     attempts: int = 0
+    # By its worker's clock.
+    ran_from: float = 0
+    ran_until: float = 0
+    charged_ms: int = 0
+    slow_start: dict[str, int] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -127,6 +132,9 @@ class Team:
             return f"ran {len(start.reported)} times in {task['attempts']} attempts"
         result = task["result"]
         start.host, start.cpu_ms = result.get("host", ""), result.get("cpu_ms", 0)
+        start.ran_until, start.charged_ms = result["finished_at_ms"] / 1000, result["charged_ms"]
+        start.ran_from = result.get("started_at_ms", result["finished_at_ms"]) / 1000
+        start.slow_start = result.get("slow_start", {})
         if may_be_cancelled and task["state"] == "cancelled":
             return None
         if task["state"] != "succeeded" or result["output"] != name + "\n":
