@@ -1,18 +1,18 @@
 package dev.allot.dispatch;
 
-import org.jspecify.annotations.Nullable;
 import dev.allot.api.Since;
-import dev.allot.scheduler.StartDelay;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
+import dev.allot.scheduler.StartDelay;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PassedOffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What shard owners tell each other. */
 public sealed interface DispatchMessage extends Message {

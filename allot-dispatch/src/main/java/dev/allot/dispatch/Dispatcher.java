@@ -1,6 +1,5 @@
 package dev.allot.dispatch;
 
-import dev.allot.scheduler.StartDelay;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -10,6 +9,7 @@ import dev.allot.env.PeerId;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
+import dev.allot.scheduler.StartDelay;
 import dev.allot.shard.Shard;
 import dev.allot.shard.claim.TrackRecords;
 import dev.allot.shard.queue.LanePart;

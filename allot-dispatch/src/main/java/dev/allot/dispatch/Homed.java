@@ -1,8 +1,8 @@
 package dev.allot.dispatch;
 
-import dev.allot.scheduler.StartDelay;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.scheduler.StartDelay;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.OwnerMessage;
 import java.util.ArrayList;

@@ -1,15 +1,15 @@
 package dev.allot.dispatch;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.allot.scheduler.StartDelay;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Trace;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.StartDelay;
 import dev.allot.scheduler.Vacancy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -128,7 +128,9 @@ final class LoadTable {
 
   List<StartDelay> delays() {
     List<StartDelay> all = new ArrayList<>();
-    notices.values().forEach(each -> all.addAll(requireNonNullElse(each.report().delays(), List.of())));
+    notices
+        .values()
+        .forEach(each -> all.addAll(requireNonNullElse(each.report().delays(), List.of())));
     return all;
   }
 

@@ -1,6 +1,5 @@
 package dev.allot.dispatch;
 
-import dev.allot.scheduler.SlowWorkers;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -8,6 +7,7 @@ import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.Ring;
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.scheduler.budget.BudgetedPart;
 import dev.allot.scheduler.budget.BudgetedParts;
 import dev.allot.scheduler.decider.Deciders;

@@ -1,7 +1,5 @@
 package dev.allot.exec;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.allot.api.Output;
@@ -55,7 +53,9 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,7 +187,16 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public void rehearse(LongConsumer onLaunched) {
     TaskSpec task = TaskSpec.of(TaskRequest.command("", null, List.of("true")));
     Launch rehearsal =
-        Launch.of("rehearsal-" + rehearsals.incrementAndGet(), 0, 0, task, 1, Map.of(), 0, null, REHEARSAL_MEMORY_MB);
+        Launch.of(
+            "rehearsal-" + rehearsals.incrementAndGet(),
+            0,
+            0,
+            task,
+            1,
+            Map.of(),
+            0,
+            null,
+            REHEARSAL_MEMORY_MB);
     // If it fails, the first real command tries again, and reports the fault.
     Attempt attempt = new Attempt(rehearsal).begin();
     attempt.go(

@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints how long urgent launches take while backlogs fill a machine that has no cells for them. */
+/**
+ * Prints how long urgent launches take while backlogs fill a machine that has no cells for them.
+ */
 class SurgeBenchmark {
   private static final int SLOTS = Integer.getInteger("slots", 64);
   private static final int URGENT = 8;

@@ -1,6 +1,5 @@
 package dev.allot.env;
 
-import java.util.function.LongConsumer;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ExecRequest;
@@ -21,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs tasks' commands as processes. */

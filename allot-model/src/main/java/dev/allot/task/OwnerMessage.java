@@ -52,7 +52,9 @@ public sealed interface OwnerMessage extends Message {
    * @param trouble why it takes no tasks, if an operator should know
    * @param delayMs how long an urgent task would wait for it; null if it is as quick as any
    */
-  record Spare(int vacant, List<Offer> offers, @Nullable String trouble, @Since(7) @Nullable Integer delayMs) implements OwnerMessage {
+  record Spare(
+      int vacant, List<Offer> offers, @Nullable String trouble, @Since(7) @Nullable Integer delayMs)
+      implements OwnerMessage {
     /** The delay of a worker that has yet to show its speed. */
     public static final int UNPROVEN_MS = 200;
 

@@ -305,6 +305,11 @@ public final class AgreedView implements View {
     return keepers == null ? View.super.large() : keepers.large();
   }
 
+  @Override
+  public boolean roomy() {
+    return keepers == null ? View.super.roomy() : keepers.roomy() != null;
+  }
+
   /** Tells this view from every other of its pool. */
   public long id() {
     return id;

@@ -1,9 +1,11 @@
 package dev.allot.view;
 
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker-only peer is told of a view, besides the configuration and its own entry. It names
@@ -19,6 +21,7 @@ public record Excerpt(Keepers keepers, List<ReplicaSet> owners) {
    *
    * @param members the voters and the owners, or all if they are few
    * @param large see {@link View#large}
+   * @param roomy see {@link View#roomy}; null if not
    */
   public record Keepers(
       List<Member> members,
@@ -26,7 +29,8 @@ public record Excerpt(Keepers keepers, List<ReplicaSet> owners) {
       List<Member> stoppedVoters,
       List<ShardTable.TightDisk> tightDisks,
       List<Ancestry.Restart> restarts,
-      boolean large) {}
+      boolean large,
+      @Since(7) @Nullable Boolean roomy) {}
 
   public static Excerpt of(AgreedView view) {
     List<ReplicaSet> owners = view.shards().sets().stream().map(ReplicaSet::withOwnerOnly).toList();
@@ -44,7 +48,8 @@ public record Excerpt(Keepers keepers, List<ReplicaSet> owners) {
             view.stoppedVoters(),
             view.shards().tightDisks(),
             view.ancestry().restarts(),
-            view.large()),
+            view.large(),
+            view.roomy() ? Boolean.TRUE : null),
         owners);
   }
 }

@@ -14,6 +14,8 @@ public interface View {
    */
   int DIRECT_PEERS_PER_SHARD = 2;
 
+  int ROOMY_FROM_PEERS = 40;
+
   /** The id of the pool's first view, unless it was founded on copies of another's disks. */
   long pool();
 
@@ -27,6 +29,11 @@ public interface View {
   /** Whether the members are too many for each to keep a link to every owner. */
   default boolean large() {
     return members().size() > DIRECT_PEERS_PER_SHARD * shards().count();
+  }
+
+  /** Whether the members are so many that some can keep memory free for urgent tasks. */
+  default boolean roomy() {
+    return level() >= 7 && members().size() >= ROOMY_FROM_PEERS;
   }
 
   /** Null if that incarnation was removed, or is not admitted yet in this view. */

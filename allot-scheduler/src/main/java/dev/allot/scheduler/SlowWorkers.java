@@ -20,7 +20,9 @@ public final class SlowWorkers {
   /** By then gossip has brought a newcomer's own word. */
   private static final long UNHEARD_MS = 1_500;
 
-  /** An owner that is slow itself finds everyone late, so it may name only one worker in so many. */
+  /**
+   * An owner that is slow itself finds everyone late, so it may name only one worker in so many.
+   */
   private static final int NAMES_ONE_IN = 16;
 
   private final SequencedMap<PeerId, Sighting> late = new LinkedHashMap<>();

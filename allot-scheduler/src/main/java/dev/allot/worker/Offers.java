@@ -187,7 +187,9 @@ final class Offers {
       toldTrouble = trouble;
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
-      router.send(router.homeOf(context.self()), new OwnerMessage.Spare(vacant, spare, trouble, delayMs > 0 ? delayMs : null));
+      router.send(
+          router.homeOf(context.self()),
+          new OwnerMessage.Spare(vacant, spare, trouble, delayMs > 0 ? delayMs : null));
     }
   }
 

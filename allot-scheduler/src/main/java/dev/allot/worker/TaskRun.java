@@ -1,6 +1,5 @@
 package dev.allot.worker;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Output;
@@ -19,6 +18,7 @@ import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -279,10 +279,12 @@ final class TaskRun {
       return outcome.withDetails(null, null, new Outcome.Prelude(heldMs, 0, 0));
     }
     Runner.Launching took = process.launching();
-    return outcome.withSteps(process.steps()).withDetails(
-        process.longOutput(Output.Stream.STDOUT),
-        process.longOutput(Output.Stream.STDERR),
-        new Outcome.Prelude(heldMs, took.inLineMicros() / 1000, took.ownMicros() / 1000));
+    return outcome
+        .withSteps(process.steps())
+        .withDetails(
+            process.longOutput(Output.Stream.STDOUT),
+            process.longOutput(Output.Stream.STDERR),
+            new Outcome.Prelude(heldMs, took.inLineMicros() / 1000, took.ownMicros() / 1000));
   }
 
   boolean ending() {

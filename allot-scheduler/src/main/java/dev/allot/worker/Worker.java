@@ -42,6 +42,9 @@ public final class Worker {
   /** The pool removes a silent peer well within this time. */
   private static final long REMOVED_WITHIN_MS = 300_000;
 
+  /** A decider that asks eight peers for room then seldom misses them all. */
+  private static final int HEADROOM_ON_ONE_IN = 4;
+
   private final Context context;
 
   /** For runs, whose timers must outlive this incarnation. */
@@ -147,6 +150,7 @@ public final class Worker {
     accounts.viewChanged();
     Member self = router.view().member(context.self());
     cordoned = self != null && self.cordoned();
+    room.setKeepsHeadroom(router.view().roomy() && context.self().bits() % HEADROOM_ON_ONE_IN == 0);
     if (cordoned) {
       giveBackUnstarted();
     }
@@ -575,7 +579,10 @@ public final class Worker {
   }
 
   private void ended(Execution execution, Outcome bare) {
-    Outcome outcome = router.view().level() >= 7 ? execution.run().withDetails(bare, execution.arrivedAtMs) : bare;
+    Outcome outcome =
+        router.view().level() >= 7
+            ? execution.run().withDetails(bare, execution.arrivedAtMs)
+            : bare;
     sickness.ended(execution, outcome);
     if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
       room.succeeded(execution, outcome.peakMemoryMb());

@@ -43,6 +43,17 @@ class PeerRoomTest {
   }
 
   @Test
+  void aPeerThatKeepsHeadroomLetsNoBacklogCrowdItsLastMemory() {
+    room.setKeepsHeadroom(true);
+    fill(600);
+    Standing owed = new Standing(2, false, false);
+
+    assertThat(room.admit(new FakeTenant(2, 1, 900, owed, Urgency.INSISTS)))
+        .isEqualTo(Obstacle.MEMORY);
+    assertThat(room.admit(new FakeTenant(3, 1, 900, SURE, Urgency.CALLS))).isNull();
+  }
+
+  @Test
   void borrowersShareByWeightAboveTheirFloor() {
     List<FakeTenant> borrowers = fill(10);
     borrowers.get(0).standing = borrowing(0.8f);

@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.scheduler.SlowWorkers;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -12,6 +11,7 @@ import dev.allot.ledger.Currency;
 import dev.allot.ledger.Ledger;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.shard.audit.AuditRows;
 import dev.allot.shard.backup.ShardLoader;
 import dev.allot.shard.backup.ShardSnapshots;

@@ -1,8 +1,8 @@
 package dev.allot.shard;
 
-import java.util.Map;
 import dev.allot.shard.model.WaitCounts;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What an owner can tell of its shard at one moment, some of which may not be committed yet.

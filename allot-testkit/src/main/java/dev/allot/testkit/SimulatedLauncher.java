@@ -13,7 +13,9 @@ final class SimulatedLauncher {
   private final Loop loop;
   private final Commands commands;
   private final Queue<Turn> line =
- new PriorityQueue<>(Comparator.<Turn, Runner.Rank>comparing(turn -> turn.launch.rank()).thenComparingLong(turn -> turn.number));
+      new PriorityQueue<>(
+          Comparator.<Turn, Runner.Rank>comparing(turn -> turn.launch.rank())
+              .thenComparingLong(turn -> turn.number));
   private final Multiset<String> idleCells = HashMultiset.create();
   private boolean busy;
   private long numbers;

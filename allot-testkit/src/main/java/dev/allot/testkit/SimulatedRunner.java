@@ -1,6 +1,5 @@
 package dev.allot.testkit;
 
-import java.util.function.LongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,15 +70,16 @@ final class SimulatedRunner implements Runner {
     run.advance(preparedMicros);
     run.launching = commands.launchWorkMicros > 0;
     if (run.launching) {
-      run.turn = launcher.add(
-          launch,
-          () ->
-              run.change(
-                  () -> {
-                    run.launching = false;
-                    run.beganAtMicros = loop.nowMicros() + SPAWN_MICROS - preparedMicros;
-                    commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
-                  }));
+      run.turn =
+          launcher.add(
+              launch,
+              () ->
+                  run.change(
+                      () -> {
+                        run.launching = false;
+                        run.beganAtMicros = loop.nowMicros() + SPAWN_MICROS - preparedMicros;
+                        commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
+                      }));
     } else {
       commands.onSpawn.accept(launch, SPAWN_MICROS - preparedMicros);
     }

@@ -1,6 +1,5 @@
 package dev.allot.cli.output;
 
-import dev.allot.api.SlowStart;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import dev.allot.api.Attempt;
 import dev.allot.api.ByteSizes;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Result;
+import dev.allot.api.SlowStart;
 import dev.allot.api.Task;
 import dev.allot.api.Times;
 import java.io.PrintWriter;

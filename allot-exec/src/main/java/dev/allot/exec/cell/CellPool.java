@@ -1,8 +1,8 @@
 package dev.allot.exec.cell;
 
-import dev.allot.env.Runner;
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.env.Runner;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Exposure;
 import dev.allot.exec.limit.CellGroups;
@@ -75,7 +75,9 @@ public final class CellPool implements AutoCloseable {
   private final Deque<Idle> idle = new ArrayDeque<>();
 
   private final BuildLine line =
-      new BuildLine(1 + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_BUILDS), LONGEST_IN_LINE);
+      new BuildLine(
+          1 + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_BUILDS),
+          LONGEST_IN_LINE);
   private final WarmCells warm;
   private final Deque<Cell> spares = new ArrayDeque<>();
   private final Map<Cell, Busy> busy = new ConcurrentHashMap<>();
@@ -95,7 +97,8 @@ public final class CellPool implements AutoCloseable {
    *
    * @param kind of the server that it may already hold
    */
-  public Cell take(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
+  public Cell take(
+      Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
       throws IOException {
     var exposure = new Exposure(cellMaker.isolation());
     try {
@@ -110,7 +113,8 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
-  private Cell find(Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
+  private Cell find(
+      Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
       throws IOException {
     boolean mayTakeSpare = waiter.rank() != Runner.Rank.BACKLOG;
     Cell ready = findReady(tenant, limits, kind, mayTakeSpare);
@@ -221,7 +225,8 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Cell takeReady(Tenant tenant, ForkServer.@Nullable Kind kind, boolean mayTakeSpare) {
+  private synchronized @Nullable Cell takeReady(
+      Tenant tenant, ForkServer.@Nullable Kind kind, boolean mayTakeSpare) {
     Cell serving = kind == null ? null : warm.take(tenant, kind);
     if (serving != null) {
       return serving;

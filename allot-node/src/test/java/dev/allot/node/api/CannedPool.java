@@ -498,7 +498,9 @@ final class CannedPool implements PoolApi {
     var leaves = LaneTree.of(new Lanes(Map.of("a", Lanes.Node.of(3))), 1).leavesWithin("");
     var waits =
         new WaitCounts(LongStream.generate(() -> 1).limit(WaitCounts.BUCKETS).toArray(), 1_500);
-    var lane = new ShardReadings.LanePart("a/b", 1.5, 1, 5, 2_500, 2_000, 1_000, waits, 0, 0, Map.of("launch", 1_500L));
+    var lane =
+        new ShardReadings.LanePart(
+            "a/b", 1.5, 1, 5, 2_500, 2_000, 1_000, waits, 0, 0, Map.of("launch", 1_500L));
     var tasks = new ShardReadings.TaskCounts(1, 9, 1, 9, 0);
     var shard = new ShardReadings(0, true, true, 7, 6_000, 0, tasks, List.of(lane));
     reply.ok(

@@ -357,7 +357,13 @@ final class Decider {
     long round = peer.nextSerial();
     WorkerMessage.AskPrice ask = new WorkerMessage.AskPrice(round, order.bid(queue));
     for (PeerId worker :
-        queue.search.begin(round, queue, pool, each -> !avoids(queue, each), each -> findsQuicker(queue, each), loop.nowMs())) {
+        queue.search.begin(
+            round,
+            queue,
+            pool,
+            each -> !avoids(queue, each),
+            each -> findsQuicker(queue, each),
+            loop.nowMs())) {
       peer.mail.tell(worker, ask);
     }
     peer.decideAgain(this, PRICES_AWAITED_MS);

@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import dev.allot.scheduler.SlowWorkers;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -9,6 +8,7 @@ import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
 import dev.allot.scheduler.Scarcity;
 import dev.allot.scheduler.Shares;
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.scheduler.SureShares;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.Bid;

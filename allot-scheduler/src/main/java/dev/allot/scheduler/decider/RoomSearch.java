@@ -91,13 +91,19 @@ final class RoomSearch {
 
   /** Begins a round, and answers the peers to ask. {@code slow} ones would hold the round up. */
   Set<PeerId> begin(
-      long serial, ShapeQueue queue, PoolPicture pool, Predicate<PeerId> wanted, Predicate<PeerId> slow, long nowMs) {
+      long serial,
+      ShapeQueue queue,
+      PoolPicture pool,
+      Predicate<PeerId> wanted,
+      Predicate<PeerId> slow,
+      long nowMs) {
     Ring ring = pool.ring();
     Set<PeerId> asked = new LinkedHashSet<>(reserved);
     int first = ring.after(queue.point);
     for (int count = 0; count < VACANCIES_ASKED && queue.fit.peers() > PEERS_ASKED; count++) {
       Predicate<Member> open = peer -> !asked.contains(peer.id()) && wanted.test(peer.id());
-      Member vacant = pool.vacancies().find(first, queue.shape, open.and(peer -> !slow.test(peer.id())));
+      Member vacant =
+          pool.vacancies().find(first, queue.shape, open.and(peer -> !slow.test(peer.id())));
       if (vacant == null && count == 0 && !pool.full()) {
         vacant = pool.vacancies().find(first, queue.shape, open);
       }

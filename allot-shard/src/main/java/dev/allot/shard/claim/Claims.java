@@ -1,12 +1,12 @@
 package dev.allot.shard.claim;
 
-import dev.allot.api.SlowStart;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import dev.allot.api.Attempt;
 import dev.allot.api.Result;
+import dev.allot.api.SlowStart;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
@@ -127,7 +127,9 @@ public final class Claims {
     queue.lanePart.meter().told(claim.number(), standing);
     // A wait that the task asked for says nothing of the pool.
     if (claim.attempts().size() == 1 && !queue.mayHaveBeenKeptBack() && queue.limit == null) {
-      StartWaits.Pending wait = new StartWaits.Pending(monotonicMs(task.acceptedAtMs()), monotonicMs(waiting.grantedAtMs()), loop.nowMs());
+      StartWaits.Pending wait =
+          new StartWaits.Pending(
+              monotonicMs(task.acceptedAtMs()), monotonicMs(waiting.grantedAtMs()), loop.nowMs());
       firstWaits.put(claim.number(), wait);
       state.cache.batch.afterCommit(() -> wait.committed(loop.nowMs()));
     }
@@ -498,7 +500,8 @@ public final class Claims {
         outcome.reason() == null ? null : CommandText.shortened(outcome.reason()));
   }
 
-  private Result resultOf(Claim claim, Outcome outcome, long chargeMs, @Nullable SlowStart slowStart) {
+  private Result resultOf(
+      Claim claim, Outcome outcome, long chargeMs, @Nullable SlowStart slowStart) {
     Outcome.Slowing slowing = outcome.slowing();
     boolean measured = outcome.cpuMs() > 0 || outcome.peakMemoryMb() > 0;
     return new Result(

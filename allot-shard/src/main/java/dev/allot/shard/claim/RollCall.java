@@ -1,9 +1,9 @@
 package dev.allot.shard.claim;
 
-import dev.allot.scheduler.SlowWorkers;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.routing.Router;
+import dev.allot.scheduler.SlowWorkers;
 import dev.allot.task.Assignment;
 import dev.allot.task.Offer;
 import dev.allot.task.TaskRules;

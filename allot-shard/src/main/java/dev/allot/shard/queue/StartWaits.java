@@ -1,12 +1,12 @@
 package dev.allot.shard.queue;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.allot.task.Outcome;
 import dev.allot.api.SlowStart;
 import dev.allot.shard.model.WaitCounts;
+import dev.allot.task.Outcome;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts one lane part's waits from a task's arrival at its shard until it first starts. It is only
@@ -42,7 +42,6 @@ public final class StartWaits {
     public void committed(long atMs) {
       committedAtMs = atMs;
     }
-
   }
 
   /** A worker's clock may be off, but no task starts before its commit, or after it has run. */

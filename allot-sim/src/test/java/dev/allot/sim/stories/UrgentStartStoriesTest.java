@@ -106,7 +106,7 @@ class UrgentStartStoriesTest {
   private List<Machine> trickle(int slots) {
     List<String> ids = new ArrayList<>();
     for (int task = 0; task < 60; task++) {
-      ids.addAll(stage.submit(1, command("quick", 0.05).slots(slots).build()));
+      ids.addAll(stage.submit(1, command("quick", 0.05).slots(slots).memoryMb(500).build()));
       stage.world.runForMs(200);
     }
     List<Stage.Run> runs = stage.runs(run -> ids.contains(run.id()));
