@@ -29,6 +29,8 @@ The shard **parks** a claim that has run for a minute. The removed worker freeze
 
 In the first trial the swarm caught all eleven planted bugs of that time, and seeds 1 to 360 passed, with 152 adoptions. `ADOPT_BEYOND_A_CAP` is the rarest: it took dozens of the seeds that adopt anything, where each of the others took at most six.
 
+With `lost_after` drawn, and with cuts that last until the workers kill their runs, seeds 1 to 360 have 118 adoptions. All fourteen planted bugs are caught: `ADOPT_BEYOND_A_CAP` by seed 223, and the others by seed 23. Seed 191 failed for a fault of the trial, which awaited the result of a task that a cancel of its job had shut out.
+
 On real peers, in the scenario `long-tasks-outlast-silence`, one worker was cut off and another stopped for 25 s. All eight commands, four of them at most once, kept their process. They were adopted within 0.8 s of the healing. In the first run, the six charges that were read were 89.9 to 90.4 s, for 90 s of work.
 
 ## Options

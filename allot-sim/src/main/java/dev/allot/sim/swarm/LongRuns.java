@@ -228,9 +228,9 @@ final class LongRuns {
 
   void awaitResults() {
     PROGRESS.require(
-        pool.await(() -> stories.stream().allMatch(story -> story.outcome() != null), DRAIN_MS),
+        pool.await(() -> stories.stream().allMatch(TaskStory::over), DRAIN_MS),
         "long tasks have no result: %s",
-        stories);
+        stories.stream().filter(story -> !story.over()).toList());
     for (TaskStory story : survivors) {
       Task task = requireNonNull(story.outcome());
       PROGRESS.require(
