@@ -184,6 +184,11 @@ public final class Rerunner {
     return task.item() != null && task.request() != null && task.request().maxRunning() != null;
   }
 
+  /** Such a task may rest on the one before it. Under a higher limit they overlap anyway. */
+  private static boolean isAStep(Task task) {
+    return startsInOrder(task) && Objects.equals(requireNonNull(task.request()).maxRunning(), 1);
+  }
+
   private static String reasonOf(Task task) {
     return requireNonNullElse(requireNonNull(task.result()).reason(), "");
   }
@@ -294,6 +299,13 @@ public final class Rerunner {
                 && page.unreachableShards() == null
                 && pages < PAGES_IN_ORDER) {
               read(at, page.next(), tasks, pages + 1);
+            } else if (page.unreachableShards() == null
+                && tasks.size() < at.wanted()
+                && page.next() != null
+                && tasks.stream().anyMatch(Rerunner::isAStep)) {
+              conflict(
+                  "its tasks run one by one, and a rerun can keep at most %d of them in order; submit those items under a new name"
+                      .formatted(tasks.size()));
             } else {
               List<Task> sorted = tasks.stream().sorted(BY_ITEM).toList();
               sift(at, new TaskPage(sorted, page.next(), page.unreachableShards()));

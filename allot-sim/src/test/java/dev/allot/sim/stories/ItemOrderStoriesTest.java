@@ -5,6 +5,7 @@ import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
@@ -175,6 +176,19 @@ class ItemOrderStoriesTest {
     assertThat(stage.runs(run -> rerun.equals(run.request().job())))
         .map(run -> run.request().position())
         .isEqualTo(upTo(tasks));
+  }
+
+  @Test
+  @Tag("sweep")
+  void aRerunOfMoreStepsThanItCanKeepInOrderIsRefused() {
+    List<TaskRequest> steps = array(10_500, task -> task.needs(List.of("absent")));
+    stage.submit(steps.subList(0, 10_000));
+    stage.submit(steps.subList(10_000, steps.size()));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));
+    stage.world.runForMs(10_000);
+
+    Stage.assertFails(() -> stage.rerun("a", "j"), ApiError.Code.CONFLICT);
+    assertThat(stage.jobs(null)).hasSize(1);
   }
 
   @Test
