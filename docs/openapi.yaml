@@ -312,7 +312,7 @@ paths:
   /v1/jobs/change:
     post:
       operationId: changeJob
-      summary: Hold or release a job, or set its priority.
+      summary: Hold or release a job, or set its priority or its limits.
       description: The answer comes once the change is in force on every shard. After a 503 it may be in force on some; repeat the call.
       parameters:
         - $ref: "#/components/parameters/seen"
@@ -1402,6 +1402,11 @@ components:
         priority: {type: integer, description: "Higher starts first, within the lane only."}
         slots: {type: integer, default: 1}
         needs: {type: array, items: {type: string}, description: Labels that its peer must have.}
+        hosts: {type: array, items: {type: string}, description: "It runs only on a machine with one of these names, of which there are at most 256."}
+        exclude_hosts: {type: array, items: {type: string}, description: It runs on no machine with one of these names.}
+        survive_oom: {type: boolean, default: false, description: "At its memory limit, only the process that the kernel picks is killed. The task still fails."}
+        notify_to: {type: string, description: "Who is told of its job, by the operator's program. The job's first task that has this decides."}
+        notify_on: {type: array, items: {type: string, enum: [started, failed, ended]}, description: "When that is. By default, once the job has ended."}
         retries: {type: integer, description: How often a failed command is run again.}
         preemptible: {type: boolean, description: "It may be evicted, and run again at no charge, while its lane borrows. Not with `at_most_once`. False does not overrule its lane's setting."}
         at_most_once: {type: boolean, description: "End as lost, not run again, if its peer dies."}
@@ -1507,6 +1512,8 @@ components:
         steps: {$ref: "#/components/schemas/Result/properties/steps"}
         send: {type: array, items: {type: string}, description: "As in its request, and the set that holds its image, while it is unfinished."}
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "As in its request, while it is unfinished."}
+        time_limit_ms: {type: integer, format: int64, description: "Set if a change of its job has replaced its own."}
+        max_running: {type: integer, description: "The same."}
     JobInput:
       type: object
       additionalProperties: false
@@ -1698,6 +1705,7 @@ components:
         zone: {type: string}
         worker_only: {type: boolean, description: It holds no shard and no vote.}
         restarted_at_ms: {type: integer, format: int64, description: "When it joined, if it is a new process that followed a request to stop or restart."}
+        memory_mb: {type: integer, format: int64, description: What its tasks may use in all.}
     LedgerReport:
       type: object
       required: [minted_ms, spent_ms, held_ms, lanes, holders]
@@ -1886,6 +1894,8 @@ components:
         skipped: {type: integer, description: Those of the cancelled tasks that were not needed. They fail nothing.}
         held: {type: integer, description: Those of the waiting tasks that start only once it is released.}
         on_hold: {type: boolean, description: "True from a hold until its release, even while none of its tasks waits."}
+        time_limit_ms: {type: integer, format: int64, description: "Set if it was changed."}
+        max_running: {type: integer, description: "The same."}
         priority: {type: integer, description: "Set if it was changed, and then stands in place of its tasks' own."}
     OpenPart:
       type: object
@@ -1908,6 +1918,8 @@ components:
         job: {type: string}
         held: {type: boolean, description: "True keeps its tasks from starting. False lets them, also those that were sent held."}
         priority: {type: integer, description: "Stands in place of its tasks' own."}
+        time_limit_ms: {type: integer, format: int64, description: "Replaces that of its tasks, also of those that run, up to the lane's limit. 0 leaves only the lane's."}
+        max_running: {type: integer, description: "Replaces its tasks' own, and stops none that runs. 0 is no limit."}
     JobClose:
       type: object
       additionalProperties: false

@@ -21,12 +21,12 @@ class Jobs(SlurmTestCase):
         self.assertEqual(self.ok("cat hello-*_3.out"), "element 3 has 2 CPUs\n")
 
     def test_what_cannot_be_honoured_is_refused_by_name(self) -> None:
-        for option in ("--nodes=2", "--licenses=x", "--dependency=after:1", "--exclude=$HOSTNAME"):
+        for option in ("--nodes=2", "--licenses=x", "--dependency=after:1", "--nodelist=a,b"):
             name = option.split("=")[0]
             self.assertRegex(self.fails(f"sbatch {option} --wrap true"), f"{name}.* not supported")
         self.assertIn("lab/genes", self.fails("sbatch -A other --wrap true"))
-        warned = self.ok("sbatch -A genes --mail-user a@example.org --wrap true 2>&1")
-        self.assertRegex(warned, r"^Submitted batch job (\d+) .*--mail-user is ignored.* \1\n$")
+        warned = self.ok("sbatch -A genes --mail-type END --wrap true 2>&1")
+        self.assertRegex(warned, r"^Submitted batch job (\d+) .*--mail-type is ignored.* \1\n$")
 
     def test_a_teams_token_needs_no_account(self) -> None:
         printed = self.ok("""
@@ -100,14 +100,16 @@ class Endings(SlurmTestCase):
         self.assertIn(f"{job} PD", self.ok(poll).splitlines())
         self.ok(f"scontrol release {job}")
         self.until(lambda: f"{job} TO" in self.ok(poll).splitlines())
-        self.assertEqual(self.ok(f"scancel {job}; cat .command.log"), "warned\n")
+        log = self.ok(f"scancel {job}; cat .command.log")
+        self.assertRegex(log, r"^warned\nallot: error: .* DUE TO TIME LIMIT .*\n$")
 
     def test_a_job_requeues_itself(self) -> None:
         self.ok("""sbatch -W -o log --open-mode append --wrap '
             echo "start $SLURM_RESTART_COUNT"
             trap : TERM
             [ $SLURM_RESTART_COUNT ] || { scontrol requeue $SLURM_JOB_ID; echo "code $?"; }'""")
-        self.assertEqual((self.work / "log").read_text(), "start \ncode 0\nstart 1\n")
+        log = (self.work / "log").read_text()
+        self.assertRegex(log, r"^start \ncode 0\nallot: error: .*\(requeued\)\nstart 1\n$")
 
     def test_stopping_srun_cancels_its_job(self) -> None:
         printed = self.ok("""

@@ -302,9 +302,18 @@ class Client:
         """Lets a job's tasks start, also those that were sent held."""
         return self._change_job(lane, job, held=False)
 
-    def set_job(self, lane: str, job: str, *, priority: int) -> list[Job]:
-        """Gives the job's waiting and later tasks this priority, in place of their own."""
-        return self._change_job(lane, job, priority=priority)
+    def set_job(
+        self,
+        lane: str,
+        job: str,
+        *,
+        priority: int | None = None,
+        time_limit_ms: int | None = None,
+        max_running: int | None = None,
+    ) -> list[Job]:
+        """Replaces these in the job's unfinished and later tasks. 0 lifts a limit."""
+        given = {"priority": priority, "time_limit_ms": time_limit_ms, "max_running": max_running}
+        return self._change_job(lane, job, **{k: v for k, v in given.items() if v is not None})
 
     def rerun_job(
         self,

@@ -60,6 +60,7 @@ class TaskRequest:
     for the jobs in `input_from`, and finds what they collected under JOB/ITEM/.
     `image` is "HOST/NAME:TAG", or comes from `LaneFiles.send_image`. `mounts` shows paths of its
     peer there, each as "SRC:DST" or "SRC:DST:ro".
+    `notify_to` is told of its job, at the events in `notify_on`: "started", "failed" or "ended".
     """
 
     lane: str
@@ -113,6 +114,11 @@ class TaskRequest:
     image: str | None = None
     mounts: Sequence[str] | None = None
     spare_ids: int | None = None
+    hosts: Sequence[str] | None = None
+    exclude_hosts: Sequence[str] | None = None
+    survive_oom: bool | None = None
+    notify_to: str | None = None
+    notify_on: Sequence[str] | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:
@@ -332,7 +338,7 @@ class Job:
     how. It counts its `rerun`, the `missing` tasks that were declared and have not arrived, and the
     `open_parts` of senders that have not finished. `id` is its number in the pool.
     `skipped` are among the `cancelled`. They were not needed, and fail nothing.
-    `held` are among the `waiting`. `priority` is set if it was changed.
+    `held` are among the `waiting`. `priority` and the limits are set if they were changed.
     """
 
     lane: str
@@ -360,6 +366,8 @@ class Job:
     priority: int | None = None
     rerun_id: int | None = None
     on_hold: bool = False
+    time_limit_ms: int | None = None
+    max_running: int | None = None
 
     @property
     def ended(self) -> bool:

@@ -28,6 +28,7 @@ public enum AuditAction {
   JOB_HOLD,
   JOB_RELEASE,
   JOB_PRIORITY,
+  JOB_LIMIT,
   JOB_CLOSE,
   JOB_RERUN,
   TASK_SIGNAL,

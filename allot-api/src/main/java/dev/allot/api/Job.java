@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param rerunId the id of its rerun under the default name, even if that repeats only some of what
  *     did not succeed
  * @param onHold true from a hold until its release, even while none of its tasks waits
+ * @param timeLimitMs set if it was changed; see {@link JobChange}
+ * @param maxRunning the same
  */
 public record Job(
     String lane,
@@ -55,7 +57,9 @@ public record Job(
     long held,
     @Nullable Integer priority,
     @Since(6) @Nullable Long rerunId,
-    @Since(6) @Nullable Boolean onHold) {
+    @Since(6) @Nullable Boolean onHold,
+    @Since(7) @Nullable Long timeLimitMs,
+    @Since(7) @Nullable Integer maxRunning) {
 
   /** A job of several parts has the first of their states. */
   public enum State {
@@ -111,6 +115,8 @@ public record Job(
         null,
         0,
         0,
+        null,
+        null,
         null,
         null,
         null);
@@ -172,7 +178,9 @@ public record Job(
         held + other.held,
         priority != null ? priority : other.priority,
         rerunId != null ? rerunId : other.rerunId,
-        onHold != null ? onHold : other.onHold);
+        onHold != null ? onHold : other.onHold,
+        timeLimitMs != null ? timeLimitMs : other.timeLimitMs,
+        maxRunning != null ? maxRunning : other.maxRunning);
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
@@ -201,7 +209,9 @@ public record Job(
         held,
         priority,
         rerunId,
-        onHold);
+        onHold,
+        timeLimitMs,
+        maxRunning);
   }
 
   private boolean endIsUnknown() {

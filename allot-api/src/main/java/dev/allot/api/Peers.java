@@ -40,6 +40,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
    * @param disk the id of its data folder, which outlasts the incarnation
    * @param workerOnly it holds no shard and no vote
    * @param restartedAtMs when it joined, if it is a new process that followed a request to stop
+   * @param memoryMb what its tasks may use in all, if that is known
    */
   public record Peer(
       String id,
@@ -55,7 +56,8 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
       @Nullable Long sinceMs,
       String disk,
       boolean workerOnly,
-      @Nullable Long restartedAtMs) {
+      @Nullable Long restartedAtMs,
+      @Nullable Long memoryMb) {
 
     public Peer {
       devices = requireNonNullElse(devices, Map.of());
@@ -65,7 +67,9 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
     /** For a peer that has no machine of its own. */
     public Peer(
         String id, String address, int slots, String state, List<String> labels, String zone) {
-      this(id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "", false, null);
+      this(
+          id, address, slots, state, labels, zone, "", "", Map.of(), false, null, "", false, null,
+          null);
     }
 
     public boolean takesTasks() {

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param jobId the id of its job; null if it has none, or was accepted before data format 5
  * @param send as in its request, and the set that holds its image, while it is unfinished
  * @param inputFrom as in its request, while it is unfinished
- * @param cpuMs this and the rest are a running task's {@link Use}, where it is read by itself
+ * @param cpuMs this and the next four are a running task's {@link Use}, where it is read by itself
+ * @param timeLimitMs set if a {@link JobChange} has replaced its own
+ * @param maxRunning the same
  */
 public record Task(
     String id,
@@ -56,7 +58,9 @@ public record Task(
     @Since(7) @Nullable Long peakMemoryMb,
     @Since(7) @Nullable Integer slots,
     @Since(7) @Nullable Long memoryLimitMb,
-    @Since(7) @Nullable List<Step> steps) {
+    @Since(7) @Nullable List<Step> steps,
+    @Since(7) @Nullable Long timeLimitMs,
+    @Since(7) @Nullable Integer maxRunning) {
   /** Starts the reason of a task that was not needed. */
   public static final String SKIPPED = "skipped: ";
 
@@ -102,7 +106,9 @@ public record Task(
       @Nullable Long jobId,
       @Nullable Map<String, String> tags,
       @Nullable List<String> send,
-      @Nullable List<JobInput> inputFrom) {
+      @Nullable List<JobInput> inputFrom,
+      @Nullable Long timeLimitMs,
+      @Nullable Integer maxRunning) {
     this(
         id,
         key,
@@ -134,7 +140,9 @@ public record Task(
         null,
         null,
         null,
-        null);
+        null,
+        timeLimitMs,
+        maxRunning);
   }
 
   public Task(
@@ -155,6 +163,8 @@ public record Task(
         attempts,
         result,
         job,
+        null,
+        null,
         null,
         null,
         null,
@@ -247,7 +257,9 @@ public record Task(
         use == null ? peakMemoryMb : Long.valueOf(use.peakMemoryMb()),
         use == null ? slots : Integer.valueOf(use.slots()),
         use == null ? memoryLimitMb : Long.valueOf(use.memoryLimitMb()),
-        use == null ? steps : use.steps());
+        use == null ? steps : use.steps(),
+        timeLimitMs,
+        maxRunning);
   }
 
   /** Every state but waiting and running is final. */

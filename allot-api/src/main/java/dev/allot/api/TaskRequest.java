@@ -63,6 +63,12 @@ import org.jspecify.annotations.Nullable;
  * @param image the OCI image that it runs in, as {@code HOST/NAME[:TAG][@DIGEST]}, or as {@code
  *     oci:DIGEST[:TAG]} for a layout that its lane has stored
  * @param mounts its peer's paths that it sees in its image, each as {@code SRC:DST[:ro]}
+ * @param hosts it runs only on a machine with one of these names
+ * @param excludeHosts it runs on no machine with one of these names
+ * @param surviveOom at its memory limit, only the process that the kernel picks is killed. It still
+ *     fails.
+ * @param notifyTo who is told of its job, by the operator's program
+ * @param notifyOn when: any of {@link #NOTIFY_EVENTS}; by default when the job has ended
  */
 public record TaskRequest(
     String lane,
@@ -115,11 +121,21 @@ public record TaskRequest(
     @Nullable List<String> mayCollect,
     @Nullable String image,
     @Nullable List<String> mounts,
-    @Since(6) @Nullable Integer spareIds) {
+    @Since(6) @Nullable Integer spareIds,
+    @Since(7) @Nullable List<String> hosts,
+    @Since(7) @Nullable List<String> excludeHosts,
+    @Since(7) @Nullable Boolean surviveOom,
+    @Since(7) @Nullable String notifyTo,
+    @Since(7) @Nullable List<String> notifyOn) {
   public static final long DEFAULT_GRACE_MS = 10_000;
+
+  public static final List<String> NOTIFY_EVENTS = List.of("started", "failed", "ended");
 
   /** Stands for {@code spareIds} in a request that has passed through a client that lacks it. */
   public static final String SPARE_IDS_TAG = "spare_ids";
+
+  /** Names a descriptor of the main process, to which its peer appends why it killed the task. */
+  public static final String KILL_NOTE_VARIABLE = "ALLOT_KILL_NOTE_FD";
 
   public TaskRequest {
     command = command == null ? null : PackedWords.of(command);
@@ -166,6 +182,11 @@ public record TaskRequest(
         .maxRunning(maxRunning)
         .jobSize(jobSize)
         .spareIds(spareIds)
+        .hosts(hosts)
+        .excludeHosts(excludeHosts)
+        .surviveOom(surviveOom)
+        .notifyTo(notifyTo)
+        .notifyOn(notifyOn)
         .firstSender(firstSender)
         .position(position)
         .killLeftovers(killLeftovers)
@@ -281,6 +302,11 @@ public record TaskRequest(
     private @Nullable Boolean requeueable;
     private @Nullable Map<String, String> tags;
     private @Nullable Boolean preemptible;
+    private @Nullable List<String> hosts;
+    private @Nullable List<String> excludeHosts;
+    private @Nullable Boolean surviveOom;
+    private @Nullable String notifyTo;
+    private @Nullable List<String> notifyOn;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -541,6 +567,31 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder hosts(@Nullable List<String> hosts) {
+      this.hosts = hosts;
+      return this;
+    }
+
+    public Builder excludeHosts(@Nullable List<String> excludeHosts) {
+      this.excludeHosts = excludeHosts;
+      return this;
+    }
+
+    public Builder surviveOom(@Nullable Boolean surviveOom) {
+      this.surviveOom = surviveOom;
+      return this;
+    }
+
+    public Builder notifyTo(@Nullable String notifyTo) {
+      this.notifyTo = notifyTo;
+      return this;
+    }
+
+    public Builder notifyOn(@Nullable List<String> notifyOn) {
+      this.notifyOn = notifyOn;
+      return this;
+    }
+
     public TaskRequest build() {
       return new TaskRequest(
           lane,
@@ -593,7 +644,12 @@ public record TaskRequest(
           mayCollect,
           image,
           mounts,
-          spareIds);
+          spareIds,
+          hosts,
+          excludeHosts,
+          surviveOom,
+          notifyTo,
+          notifyOn);
     }
   }
 }

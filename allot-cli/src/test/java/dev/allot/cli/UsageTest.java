@@ -23,7 +23,7 @@ class UsageTest {
           """
           statsu                                     | Did you mean: allot status
           status                                     | allot up
-          submit -- true                             | --lane is missing
+          submit --lane a --notify ann -- true       | --notify needs --job
           submit --lane a                            | either a command
           submit --lane a --sleep 1s -- true         | either a command
           submit --lane a --sleep 200                | not a duration

@@ -403,6 +403,9 @@ final class Explainer {
     if (!shape.labels().isEmpty()) {
       needs.add("the labels " + shape.labels());
     }
+    if (shape.hosts() != null) {
+      needs.add(shape.hosts().describe());
+    }
     shape.devices().forEach((kind, number) -> needs.add(count(number, kind + " device")));
     return String.join(" and ", needs);
   }

@@ -3,6 +3,7 @@ package dev.allot.rpc;
 import com.google.common.collect.Lists;
 import dev.allot.api.AuditAction;
 import dev.allot.api.JobChange;
+import dev.allot.api.Times;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
@@ -13,6 +14,7 @@ import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
 import dev.allot.view.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -206,6 +208,23 @@ final class JobServer {
           job.lane(),
           job.job(),
           "to " + asked.priority());
+    }
+    List<String> limits = new ArrayList<>();
+    if (asked.timeLimitMs() != null
+        && !asked.timeLimitMs().equals(before.control().timeLimitMs())) {
+      limits.add(
+          "time limit " + (asked.timeLimitMs() == 0 ? "none" : Times.format(asked.timeLimitMs())));
+    }
+    if (asked.maxRunning() != null && !asked.maxRunning().equals(before.control().maxRunning())) {
+      limits.add("max running " + (asked.maxRunning() == 0 ? "none" : asked.maxRunning()));
+    }
+    if (!limits.isEmpty()) {
+      jobs.auditRows.add(
+          set.stamp().plus(2),
+          AuditAction.JOB_LIMIT,
+          job.lane(),
+          job.job(),
+          String.join(", ", limits));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.allot.env;
 
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What one incarnation's parts share. Its timers and disk callbacks end when it does. */
 public record Context(
@@ -13,7 +14,8 @@ public record Context(
     RandomGenerator random,
     Trace trace,
     LongSupplier pool,
-    Sealer sealer) {
+    Sealer sealer,
+    @Nullable Notifier notifier) {
   /** For a part that runs outside any pool. */
   public Context(
       PeerId self,
@@ -23,11 +25,12 @@ public record Context(
       StateFile stateFile,
       RandomGenerator random,
       Trace trace) {
-    this(self, loop, network, store, stateFile, random, trace, () -> 0, Sealer.NONE);
+    this(self, loop, network, store, stateFile, random, trace, () -> 0, Sealer.NONE, null);
   }
 
   public Context on(Loop other) {
-    return new Context(self, other, network, store, stateFile, random, trace, pool, sealer);
+    return new Context(
+        self, other, network, store, stateFile, random, trace, pool, sealer, notifier);
   }
 
   /** Sends over a direct link. */

@@ -1,6 +1,7 @@
 package dev.allot.env;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One process's world. It outlives the incarnations that run in it. */
 public record Environment(
@@ -11,8 +12,9 @@ public record Environment(
     Runner runner,
     RandomGenerator random,
     Trace trace,
-    Sealer sealer) {
-  /** For a world that has no keys. */
+    Sealer sealer,
+    @Nullable Notifier notifier) {
+  /** For a world that has no keys, and sends no notices. */
   public Environment(
       Loop loop,
       Network network,
@@ -21,6 +23,6 @@ public record Environment(
       Runner runner,
       RandomGenerator random,
       Trace trace) {
-    this(loop, network, store, stateFile, runner, random, trace, Sealer.NONE);
+    this(loop, network, store, stateFile, runner, random, trace, Sealer.NONE, null);
   }
 }

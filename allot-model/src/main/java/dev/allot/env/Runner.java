@@ -342,6 +342,9 @@ public interface Runner {
      */
     void terminate();
 
+    /** Says why it is about to be terminated or killed. */
+    default void explainStop(String reason) {}
+
     /** A frozen run acts on it once it is thawed, and one that has not begun once it has. */
     default void signal(TaskSignal signal) {}
 

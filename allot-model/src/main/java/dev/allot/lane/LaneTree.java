@@ -452,4 +452,13 @@ public final class LaneTree {
   public int hashCode() {
     return Long.hashCode(version());
   }
+
+  /** Why the lane's tasks may not have this time limit, or null. */
+  public @Nullable String timeLimitProblem(int lane, @Nullable Long askedMs) {
+    Long limitMs = timeLimitMsOf(lane);
+    return limitMs == null || askedMs == null || askedMs <= limitMs
+        ? null
+        : "time_limit_ms: %s is more than the %s that lane '%s' allows"
+            .formatted(Times.format(askedMs), Times.format(limitMs), get(lane).path());
+  }
 }

@@ -62,10 +62,21 @@ public record FlatRequest(
             null,
             null,
             null),
-        new Resources(slots, memoryMb, devices, needs, near, suspend, null),
+        new Resources(slots, memoryMb, devices, needs, near, suspend, null, null),
         new RunPolicy(
-            priority, timeLimitMs, graceMs, retries, atMostOnce, null, null, null, null, null),
-        new JobLink(job, position, after, maxRunning, null, null, null, null, null, null, null),
+            priority,
+            timeLimitMs,
+            graceMs,
+            retries,
+            atMostOnce,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null),
+        new JobLink(
+            job, position, after, maxRunning, null, null, null, null, null, null, null, null, null),
         null);
   }
 }

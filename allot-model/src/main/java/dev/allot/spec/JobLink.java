@@ -24,7 +24,9 @@ public record JobLink(
     @Nullable Long beginAtMs,
     @Nullable String afterEach,
     @Since(6) @Nullable Map<String, List<Long>> jobIds,
-    @Since(6) @Nullable Integer spareIds) {
+    @Since(6) @Nullable Integer spareIds,
+    @Since(7) @Nullable String notifyTo,
+    @Since(7) @Nullable List<String> notifyOn) {
 
   public static JobLink of(TaskRequest task) {
     return new JobLink(
@@ -38,7 +40,9 @@ public record JobLink(
         task.beginAtMs(),
         task.afterEach(),
         null,
-        task.spareIds());
+        task.spareIds(),
+        task.notifyTo(),
+        task.notifyOn());
   }
 
   JobLink withJobIds(Map<String, List<Long>> ids) {
@@ -53,7 +57,9 @@ public record JobLink(
         beginAtMs,
         afterEach,
         ids.isEmpty() ? null : ids,
-        spareIds);
+        spareIds,
+        notifyTo,
+        notifyOn);
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -67,7 +73,9 @@ public record JobLink(
         .hold(hold)
         .beginAtMs(beginAtMs)
         .afterEach(afterEach)
-        .spareIds(spareIds);
+        .spareIds(spareIds)
+        .notifyTo(notifyTo)
+        .notifyOn(notifyOn);
   }
 
   /** The names or ids of the jobs that it waits for in this way. */

@@ -1,5 +1,6 @@
 package dev.allot.spec;
 
+import dev.allot.api.Since;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,8 @@ public record Resources(
     @Nullable List<String> needs,
     @Nullable String near,
     @Nullable Boolean suspend,
-    @Nullable Boolean exclusive) {
+    @Nullable Boolean exclusive,
+    @Since(7) @Nullable Hosts hosts) {
 
   static Resources of(TaskRequest task) {
     return new Resources(
@@ -24,7 +26,8 @@ public record Resources(
         task.needs(),
         task.near(),
         task.suspend(),
-        task.exclusive());
+        task.exclusive(),
+        Hosts.of(task));
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -36,6 +39,9 @@ public record Resources(
         .near(near)
         .exclusive(exclusive)
         .suspend(suspend);
+    if (hosts != null) {
+      request.hosts(hosts.only()).excludeHosts(hosts.except());
+    }
   }
 
   public int slotsOrDefault() {

@@ -1,5 +1,6 @@
 package dev.allot.spec;
 
+import dev.allot.api.Since;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ public record RunPolicy(
     @Nullable Long warnBeforeMs,
     @Nullable String warnTo,
     @Nullable Boolean requeueable,
-    @Nullable Boolean preemptible) {
+    @Nullable Boolean preemptible,
+    @Since(7) @Nullable Boolean surviveOom) {
 
   private static final long DEFAULT_WARNING_MS = 60_000;
 
@@ -33,7 +35,8 @@ public record RunPolicy(
         task.warnBeforeMs(),
         task.warnTo(),
         task.requeueable(),
-        task.preemptible());
+        task.preemptible(),
+        task.surviveOom());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -47,6 +50,7 @@ public record RunPolicy(
         .warnTo(warnTo)
         .requeueable(requeueable)
         .atMostOnce(atMostOnce)
+        .surviveOom(surviveOom)
         .preemptible(preemptible);
   }
 
@@ -82,5 +86,9 @@ public record RunPolicy(
 
   public boolean runsAtMostOnce() {
     return Boolean.TRUE.equals(atMostOnce);
+  }
+
+  public boolean survivesOom() {
+    return Boolean.TRUE.equals(surviveOom);
   }
 }

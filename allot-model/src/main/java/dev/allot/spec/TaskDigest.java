@@ -24,7 +24,8 @@ public final class TaskDigest {
 
   /**
    * Who reads the output, {@code followed}, is no part of it, nor is its position in its job. Nor
-   * are {@code hold} and its begin time, which a resend may state anew, nor its {@link ImagePin}.
+   * are {@code hold} and its begin time, which a resend may state anew, nor its {@link ImagePin},
+   * nor who is told of its job.
    */
   public static long of(TaskSpec accepted) {
     TaskSpec task = ImagePin.without(accepted);
@@ -87,6 +88,8 @@ public final class TaskDigest {
     putUnless("append", process.appends(), false);
     putUnless("preemptible", task.policy().asksToBePreemptible(), false);
     putIfSet("spare_ids", task.job().spareIds());
+    putIfSet("hosts", resources.hosts() == null ? null : resources.hosts().describe());
+    putUnless("survive_oom", task.policy().survivesOom(), false);
   }
 
   private void putAll(@Nullable Collection<String> texts) {

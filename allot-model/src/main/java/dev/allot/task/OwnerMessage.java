@@ -31,6 +31,7 @@ public sealed interface OwnerMessage extends Message {
    * @param inTheWay a lender has lately been turned away for what it holds
    * @param lender the lane for which it was last slowed, or a negative number
    * @param startedAtMs by its worker's wall clock; 0 if it has not started
+   * @param timeLimitVersion that of the last {@link TimeLimit} that it was told
    */
   record Progress(
       TaskRef task,
@@ -43,7 +44,8 @@ public sealed interface OwnerMessage extends Message {
       boolean inTheWay,
       int lender,
       long startedAtMs,
-      Preemption preemption) {}
+      Preemption preemption,
+      @Since(7) @Nullable Long timeLimitVersion) {}
 
   /**
    * A worker's word to its home.

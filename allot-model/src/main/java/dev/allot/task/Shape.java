@@ -2,6 +2,8 @@ package dev.allot.task;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
+import dev.allot.spec.Hosts;
 import dev.allot.spec.Resources;
 import dev.allot.spec.TaskSpec;
 import dev.allot.view.Member;
@@ -27,9 +29,10 @@ public record Shape(
     @Nullable String account,
     boolean exclusive,
     boolean usesFileStore,
-    boolean usesImage) {
+    boolean usesImage,
+    @Since(7) @Nullable Hosts hosts) {
   public static final Shape PLAIN =
-      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false);
+      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false, null);
 
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
@@ -49,7 +52,7 @@ public record Shape(
       boolean neverSlowed,
       Map<String, Integer> devices,
       @Nullable String account) {
-    this(slots, labels, memoryMb, neverSlowed, devices, account, false, false, false);
+    this(slots, labels, memoryMb, neverSlowed, devices, account, false, false, false, null);
   }
 
   public static Shape of(TaskSpec task) {
@@ -63,7 +66,8 @@ public record Shape(
         task.sender() == null ? null : task.sender().account(),
         asked.takesWholePeer(),
         task.process().needsFileStore(),
-        task.process().image() != null);
+        task.process().image() != null,
+        asked.hosts());
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */
@@ -73,7 +77,16 @@ public record Shape(
 
   public Shape as(@Nullable String name) {
     return new Shape(
-        slots, labels, memoryMb, neverSlowed, devices, name, exclusive, usesFileStore, usesImage);
+        slots,
+        labels,
+        memoryMb,
+        neverSlowed,
+        devices,
+        name,
+        exclusive,
+        usesFileStore,
+        usesImage,
+        hosts);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -84,6 +97,10 @@ public record Shape(
   /** Whether it needs more devices than one task's end may free. */
   public boolean needsSeveralDevices() {
     return devices.values().stream().anyMatch(count -> count > 1);
+  }
+
+  public boolean namesItsHosts() {
+    return hosts != null && hosts.only() != null;
   }
 
   public boolean holdsDevices() {
@@ -103,6 +120,7 @@ public record Shape(
         && peer.memoryMb() >= memoryMb
         && (labels.isEmpty() || peer.labels().containsAll(labels))
         && findsDevicesIn(peer.devices())
+        && (hosts == null || hosts.allow(peer.host()))
         && !(usesFileStore && peer.lacksFileStore())
         && !(usesImage && peer.lacksImages())
         && (account == null || !peer.refusedAccounts().contains(account));
@@ -143,11 +161,20 @@ public record Shape(
 
   public Shape withoutFileStore() {
     return new Shape(
-        slots, labels, memoryMb, neverSlowed, devices, account, exclusive, false, usesImage);
+        slots, labels, memoryMb, neverSlowed, devices, account, exclusive, false, usesImage, hosts);
   }
 
   public Shape withoutImage() {
     return new Shape(
-        slots, labels, memoryMb, neverSlowed, devices, account, exclusive, usesFileStore, false);
+        slots,
+        labels,
+        memoryMb,
+        neverSlowed,
+        devices,
+        account,
+        exclusive,
+        usesFileStore,
+        false,
+        hosts);
   }
 }

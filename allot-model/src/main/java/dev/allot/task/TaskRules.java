@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
 import dev.allot.api.ExecRequest;
+import dev.allot.api.JobChange;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.spec.FileSpec;
@@ -47,6 +48,14 @@ public final class TaskRules {
   private static final int MAX_MEMORY_MB = 64 << 20;
   private static final int MAX_PATH_CHARS = 4_095;
   private static final int MAX_LABELS = 16;
+
+  /** They are part of a shape, which owners tell each other often. */
+  private static final int MAX_HOSTS = 256;
+
+  /**
+   * It is an argument of the operator's program, which must take it for no option, file or pipe.
+   */
+  private static final Pattern NOTIFY_TARGET = Pattern.compile("(,?[\\w#@][\\w.@+%:#=-]*+)++");
 
   /** They are kept with every result. */
   private static final int MAX_TAG_CHARS = 4_096;
@@ -123,6 +132,9 @@ public final class TaskRules {
         rangeProblem("grace_ms", task.graceMs(), 0, MAX_GRACE_MS),
         task.devices() == null ? null : devicesProblem(task.devices()),
         warningProblem(task),
+        hostsProblem("hosts", task.hosts()),
+        hostsProblem("exclude_hosts", task.excludeHosts()),
+        notifyProblem(task),
         task.tags() == null ? null : tagsProblem(task.tags()),
         afterProblem(task),
         Boolean.TRUE.equals(task.hold()) && task.job() == null
@@ -199,6 +211,50 @@ public final class TaskRules {
     return firstOf(
         signalProblem("warn_", new TaskSignal(task.warnSignal(), task.warnTo())),
         rangeProblem("warn_before_ms", task.warnBeforeMs(), 0, MAX_MS));
+  }
+
+  private static @Nullable String hostsProblem(String field, @Nullable List<String> hosts) {
+    return hosts == null
+            || (!hosts.isEmpty()
+                && hosts.size() <= MAX_HOSTS
+                && Iterables.all(hosts, TaskRules::validName))
+        ? null
+        : "%s: 1 to %d names, of 1 to %d characters each; give larger groups a label"
+            .formatted(field, MAX_HOSTS, MAX_NAME_CHARS);
+  }
+
+  private static @Nullable String notifyProblem(TaskRequest task) {
+    List<String> events = task.notifyOn();
+    if (task.notifyTo() == null) {
+      return events == null ? null : "notify_to: is needed beside notify_on";
+    }
+    if (task.job() == null) {
+      return "notify_to: is for the tasks of a job, and this one names none";
+    }
+    if (!validName(task.notifyTo()) || !NOTIFY_TARGET.matcher(task.notifyTo()).matches()) {
+      return "notify_to: must be addresses or names, with commas between them, such as ann@example.org or #alerts";
+    }
+    return events == null
+            || (!events.isEmpty()
+                && events.size() <= TaskRequest.NOTIFY_EVENTS.size()
+                && allPlain(events)
+                && TaskRequest.NOTIFY_EVENTS.containsAll(events))
+        ? null
+        : "notify_on: must list some of " + String.join(", ", TaskRequest.NOTIFY_EVENTS);
+  }
+
+  /** Throws {@link ApiException} if it changes nothing, or its values are out of range. */
+  public static void check(JobChange change) {
+    String problem =
+        firstOf(
+            rangeProblem("time_limit_ms", change.timeLimitMs(), 0, MAX_MS),
+            rangeProblem("max_running", change.maxRunning(), 0, Integer.MAX_VALUE),
+            change.equals(new JobChange(change.lane(), change.job(), null, null))
+                ? "held: give this, priority, time_limit_ms or max_running"
+                : null);
+    if (problem != null) {
+      throw ApiException.invalid(problem);
+    }
   }
 
   private static @Nullable String tagsProblem(Map<String, String> tags) {

@@ -33,9 +33,9 @@ public sealed interface WorkerMessage extends Message {
 
   /**
    * Asks whether the worker has a claim, whose assignment may have been lost or which is parked, or
-   * tells it to stop.
+   * tells it to stop or of a new time limit.
    */
-  record Check(TaskRef task, long claim, boolean stop) {
+  record Check(TaskRef task, long claim, boolean stop, @Since(7) @Nullable TimeLimit timeLimit) {
     /** Being slowed or suspended makes a task's grace period at most this many times as long. */
     public static final int MOST_GRACE_STRETCH = 10;
   }

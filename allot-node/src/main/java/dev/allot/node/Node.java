@@ -1,6 +1,7 @@
 package dev.allot.node;
 
 import dev.allot.env.Environment;
+import dev.allot.env.Notifier;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.Runner;
 import dev.allot.exec.ProcessRunner;
@@ -160,7 +161,12 @@ public final class Node implements AutoCloseable {
 
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var secrets = new StoredSecrets(keys::sealingKeys);
-    var world = new Environment(loop, network, store, state, runner, random, trace, secrets);
+    Notifier notifier =
+        config.notifyProgram() == null
+            ? null
+            : new NotifyProgram(config.notifyProgram(), loop, log);
+    var world =
+        new Environment(loop, network, store, state, runner, random, trace, secrets, notifier);
     network.streams().serveWith(channel -> ExecSession.serve(channel, runner::enter));
     network.listen();
     Peer peer =

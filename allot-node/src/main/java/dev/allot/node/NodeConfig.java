@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthCheck a program that fails while the machine is unfit for tasks
  * @param recordRuns a file to which every run's start and end is appended, for benchmarks
  * @param files null if the pool has no file store
+ * @param notifyProgram sends the notices of the jobs whose homes this peer owns
  */
 public record NodeConfig(
     Path key,
@@ -66,7 +67,8 @@ public record NodeConfig(
     @Nullable Path healthCheck,
     @Nullable Path recordRuns,
     PeerFiles.@Nullable Config files,
-    PeerImages.Config images) {
+    PeerImages.Config images,
+    @Nullable Path notifyProgram) {
 
   void checkAddresses() throws MisconfiguredException {
     if (isWildcard(advertised())) {

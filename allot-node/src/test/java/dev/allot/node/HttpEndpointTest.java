@@ -74,7 +74,8 @@ class HttpEndpointTest {
         null,
         null,
         null,
-        PeerImages.Config.DEFAULT);
+        PeerImages.Config.DEFAULT,
+        null);
   }
 
   private static Member member(int peer, Address address, String url) {

@@ -86,7 +86,8 @@ class NodeTest {
         null,
         null,
         null,
-        PeerImages.Config.DEFAULT);
+        PeerImages.Config.DEFAULT,
+        null);
   }
 
   private Node start(NodeConfig config) throws IOException {

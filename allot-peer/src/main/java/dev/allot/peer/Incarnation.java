@@ -85,7 +85,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
             world.random(),
             world.trace(),
             this::pool,
-            world.sealer());
+            world.sealer(),
+            world.notifier());
     clock = new PoolClock(context);
     stamps = new AuditStamps(id, clock);
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);

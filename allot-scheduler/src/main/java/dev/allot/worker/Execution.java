@@ -11,6 +11,7 @@ import dev.allot.task.OwnerMessage;
 import dev.allot.task.Preemption;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
+import dev.allot.task.TimeLimit;
 import dev.allot.task.Urgency;
 import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
@@ -69,6 +70,7 @@ final class Execution implements Tenant {
   private long orphanedAtMs = -1;
   private @Nullable TaskRun run;
   private @Nullable Lease lease;
+  private @Nullable TimeLimit timeLimit;
 
   private OwnerMessage.@Nullable Progress told;
   private long toldAtMs;
@@ -130,7 +132,7 @@ final class Execution implements Tenant {
 
   @Override
   public boolean hardToPlace() {
-    return slots() > 1 || !shape.labels().isEmpty();
+    return slots() > 1 || !shape.labels().isEmpty() || shape.namesItsHosts();
   }
 
   @Override
@@ -295,6 +297,15 @@ final class Execution implements Tenant {
     mayHaveMissedNews = true;
   }
 
+  void follow(@Nullable TimeLimit next) {
+    if (next != null && (timeLimit == null || next.isNewerThan(timeLimit.version()))) {
+      timeLimit = next;
+      if (run != null) {
+        run.setTimeLimit(next.ms());
+      }
+    }
+  }
+
   void setInTheWay(boolean now) {
     inTheWay = now;
   }
@@ -314,6 +325,9 @@ final class Execution implements Tenant {
             () -> requireNonNull(lease).endsAtMicros(),
             outcome -> onEnd.accept(this, outcome));
     run.start(prepared, ceilingMb, speed, lender);
+    if (timeLimit != null) {
+      run.setTimeLimit(timeLimit.ms());
+    }
   }
 
   @Override
@@ -370,7 +384,8 @@ final class Execution implements Tenant {
             inTheWay,
             lender,
             run == null ? 0 : run.startedAtMs,
-            preemption());
+            preemption(),
+            timeLimit == null ? null : Long.valueOf(timeLimit.version()));
     return told;
   }
 

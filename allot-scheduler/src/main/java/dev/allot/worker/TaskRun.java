@@ -62,11 +62,17 @@ final class TaskRun {
   private final Runner.Launch launch;
   private final String taskId;
   private final @Nullable Long sleepMs;
-  private final @Nullable Long timeLimitMs;
   private final Consumer<Outcome> onEnd;
   private final RunClock clock;
   private final RunPace pace = new RunPace();
   private final List<Integer> lenders = new ArrayList<>(0);
+
+  private @Nullable Long timeLimitMs;
+
+  /**
+   * What it had run beyond a limit when that was set. Any other overrun is the peer's, and free.
+   */
+  private long beyondLimitMs;
 
   private double speed = 1;
   private long ceilingMb;
@@ -201,6 +207,22 @@ final class TaskRun {
       context.trace().runSuspended(context.self(), taskId, assignment.attempt());
     } else {
       context.trace().runResumed(context.self(), taskId, assignment.attempt());
+    }
+    setTimer();
+  }
+
+  /** Takes 0 for none. A run that was told to end still ends. */
+  void setTimeLimit(long ms) {
+    if (ended || stop != null) {
+      return;
+    }
+    timeLimitMs = ms == 0 ? null : Long.valueOf(ms);
+    beyondLimitMs = 0;
+    long leftMicros =
+        process != null ? limitLeftMicros(process) : ms * 1000 - (long) now().givenMicros();
+    beyondLimitMs = ms == 0 ? 0 : Math.ceilDiv(Math.max(0, -leftMicros), 1000);
+    if (ms > 0 && leftMicros > launch.policy().warningLeadMs(ms) * 1000) {
+      warningToCome = launch.policy().warning();
     }
     setTimer();
   }
@@ -345,6 +367,9 @@ final class TaskRun {
     } else if (!stopsForItself()) {
       stop = new Stop(cause, reason, exitCode, stop.told());
     }
+    if (process != null) {
+      process.explainStop(requireNonNull(stop).reason());
+    }
     if (cause != Cause.TIME_LIMIT) {
       // After any other cause than these two, the attempt gives no result.
       long leftMs = cause == Cause.CANCELLED ? graceMs + STORING_AFTER_CANCEL_MS : 0;
@@ -475,7 +500,7 @@ final class TaskRun {
     long heldBackMs = process == null ? 0 : process.heldBackMs();
     return timeLimitMs == null
         ? Long.MAX_VALUE
-        : (timeLimitMs + keptFromCpuMs + doubtMs() + heldBackMs) * 1000
+        : (timeLimitMs + beyondLimitMs + keptFromCpuMs + doubtMs() + heldBackMs) * 1000
             + heldUpMicros
             - reading.activeMicros();
   }
@@ -497,7 +522,7 @@ final class TaskRun {
 
   private long sleepLengthMs() {
     long lengthMs = sleepMs == null ? 0 : sleepMs;
-    return timeLimitMs == null ? lengthMs : Math.min(lengthMs, timeLimitMs);
+    return timeLimitMs == null ? lengthMs : Math.min(lengthMs, timeLimitMs + beyondLimitMs);
   }
 
   /** The time that the sleep would still take at its present speed. */

@@ -557,6 +557,7 @@ public final class Worker {
       held.giveBack(execution::equals);
       reservations.giveBack(execution::equals);
     } else if (execution != null && !execution.orphaned()) {
+      execution.follow(check.timeLimit());
       links.report(link, execution.progress());
       if (check.stop()) {
         stop(execution, Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);

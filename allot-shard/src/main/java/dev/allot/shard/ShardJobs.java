@@ -28,6 +28,7 @@ import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.record.ChangeScope;
 import dev.allot.shard.record.JobCounts;
 import dev.allot.shard.record.JobHome;
+import dev.allot.shard.record.JobNotices;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.RecordRow;
@@ -118,7 +119,15 @@ public final class ShardJobs {
     loop = context.loop();
     ownStore = context.store();
     mail = new JobMail(term, batch, context.loop());
-    home = new JobHome(state, batch, mail, shardCount, flush, context.loop());
+    home =
+        new JobHome(
+            state,
+            batch,
+            mail,
+            new JobNotices(state, batch, flush, context),
+            shardCount,
+            flush,
+            context.loop());
     this.auditRows = auditRows;
 
     counts = new JobCounts(state, batch, rows, home.records, results, context.loop());
@@ -139,6 +148,7 @@ public final class ShardJobs {
           watches.finished(queue, task);
         });
     state.onStopped(reports::stopped);
+    state.onGranted(reports::granted);
     parking.onLoaded(gates::checkAgainIfDue);
     state.onForgottenCancel(cancellations::repeat);
     Mark stored = batch.get(RowKeys.jobsMark(), Mark.class);
@@ -299,6 +309,7 @@ public final class ShardJobs {
           home.receive(from, question);
         }
       }
+      case Letter.News news -> home.receive(news);
       case Letter.Drop answer -> kept.receive(answer);
       case Letter.Control(JobRef job, JobControl control) -> controls.apply(job, control);
       case Letter.Unpark unpark -> controls.receive(unpark);

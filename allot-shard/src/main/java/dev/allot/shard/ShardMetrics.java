@@ -94,8 +94,7 @@ public final class ShardMetrics {
         String job = queue.key().job();
         runningByJob.put(job, queue.limit.inUse);
         ready.add(
-            new LaneDemand.Ready(
-                part.shapeOf(queue), queue.ready(), job, queue.key().maxRunning()));
+            new LaneDemand.Ready(part.shapeOf(queue), queue.ready(), job, queue.maxRunning()));
       }
     }
     unlimited.forEach((shape, tasks) -> ready.add(new LaneDemand.Ready(shape, tasks, null, 0)));

@@ -380,10 +380,10 @@ public final class Tasks {
     }
     return new Explanation(
         Explanation.Cause.JOB_LIMIT,
-        (queue.key().maxRunning() == 1
+        (queue.maxRunning() == 1
                 ? "Job %s runs at most %d task at once, and it is the turn of another."
                 : "Job %s runs at most %d tasks at once, and it is the turn of others.")
-            .formatted(queue.key().job(), queue.key().maxRunning()));
+            .formatted(queue.key().job(), queue.maxRunning()));
   }
 
   /** About how many of its lane's tasks on this shard start before a task that waits. */

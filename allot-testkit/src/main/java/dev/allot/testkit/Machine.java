@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.env.Address;
 import dev.allot.env.Environment;
+import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
 import dev.allot.env.Network;
+import dev.allot.env.Notifier;
 import dev.allot.env.Runner;
+import dev.allot.env.Sealer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -26,6 +29,7 @@ public final class Machine {
   private int stallings;
   private @Nullable SimulatedRunner runner;
   private boolean poweredOff;
+  private @Nullable Function<Loop, Notifier> notifier;
   private long wallOffsetMicros;
 
   Machine(World world, int index, Address address, SplittableRandom random) {
@@ -69,6 +73,11 @@ public final class Machine {
     return endpoint == null || runner == null ? List.of() : runner.acting();
   }
 
+  /** Gives its later processes a program for notices. */
+  public void notifyBy(Function<Loop, Notifier> program) {
+    notifier = program;
+  }
+
   public Traffic traffic() {
     return traffic;
   }
@@ -87,7 +96,9 @@ public final class Machine {
             new SimulatedStateFile(disk, loop),
             runner,
             random.split(),
-            new ObservedTrace(world, this));
+            new ObservedTrace(world, this),
+            Sealer.NONE,
+            notifier == null ? null : notifier.apply(loop));
     poweredOff = false;
     endpoint = network;
     List<T> built = new ArrayList<>();

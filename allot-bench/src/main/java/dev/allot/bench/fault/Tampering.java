@@ -63,7 +63,8 @@ final class Tampering {
         real.runner(),
         real.random(),
         real.trace(),
-        real.sealer());
+        real.sealer(),
+        real.notifier());
   }
 
   private void read() {

@@ -67,7 +67,12 @@ public final class JobText {
         job.rerun() != null
             ? "in its rerun"
             : job.held() > 0 ? Text.count(job.held()) + " held" : gaps(job);
-    return Text.word(job.state()) + (more.isEmpty() ? "" : " (" + more + ")");
+    boolean onlyCancelled =
+        job.state() == Job.State.FAILED
+            && job.cancelled() > job.skipped()
+            && job.failed() + job.lost() == 0;
+    String word = Text.word(job.state()) + (onlyCancelled ? " (cancelled)" : "");
+    return word + (more.isEmpty() ? "" : " (" + more + ")");
   }
 
   /** What its sender has declared and not sent. Empty if it is all there. */

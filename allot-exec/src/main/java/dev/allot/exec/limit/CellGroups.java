@@ -61,6 +61,7 @@ public final class CellGroups {
   private double weight;
   private boolean idle;
   private boolean held;
+  private boolean killsAll = true;
   private long brakeBytes = Long.MAX_VALUE;
   private long memoryLimitBytes = Long.MAX_VALUE;
   private long processLimit;
@@ -185,6 +186,14 @@ public final class CellGroups {
     if (processes != processLimit) {
       groups.limitProcesses(processes);
       processLimit = processes;
+    }
+  }
+
+  /** Whether version 2 kills every process for a lack of memory. Version 1 always kills one. */
+  public void setKillsAll(boolean wanted) throws IOException {
+    if (wanted != killsAll && hasBrake()) {
+      requireNonNull(groups.memory()).write("memory.oom.group", wanted ? "1" : "0");
+      killsAll = wanted;
     }
   }
 

@@ -77,6 +77,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private volatile boolean interrupted;
   private volatile boolean storing;
   private volatile @Nullable String uncollected;
+  private volatile @Nullable String stopReason;
   private volatile Map<Output.Stream, LongOutput> longOutput = Map.of();
   private volatile @Nullable Long copyingSinceNanos;
   private boolean stoppedWhileStoring;
@@ -116,6 +117,11 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   public void kill() {
     entrance.shut();
     desired.kill();
+  }
+
+  @Override
+  public void explainStop(String reason) {
+    stopReason = reason;
   }
 
   @Override
@@ -452,6 +458,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     Cell cell = launcher.cells().take(tenant, cellLimits, kind, this);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
+    var note = new KillNote(launch);
     long beganAtMs = System.currentTimeMillis();
     try {
       launcher.scratch().add(scratch);
@@ -483,9 +490,12 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
               desired,
               launch.askedMemoryMb(),
               processLimit,
-              launcher.cellMaker().marginBytes());
+              launcher.cellMaker().marginBytes(),
+              launch.policy().survivesOom());
+      cell.groups().setKillsAll(!launch.policy().survivesOom());
       Supervision begun =
-          new Supervision(cell, spawn, desired, times, share, limits, new LeftoverGrace(launch));
+          new Supervision(
+              cell, spawn, desired, times, share, limits, new LeftoverGrace(launch), note);
       supervision = begun;
       long beganAtNanos = System.nanoTime();
       entrance.open(new Entrance.Place(launcher.cellMaker(), cell, tenant, command));
@@ -510,6 +520,11 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       // A limit too small even for the launch is the task's own.
       String breach = breach(cell.groups(), processLimit);
       String shortage = breach == null ? shortage(cell.groups()) : null;
+      String why = breach != null ? breach : shortage != null ? shortage : stopReason;
+      if (why != null
+          && (breach != null || shortage != null || begun.terminated() || desired.killWanted())) {
+        note.write(why);
+      }
       if (spawn.peerFault() != null && breach == null && shortage == null) {
         refusedByCell = true;
         throw new IOException(spawn.peerFault());
@@ -544,6 +559,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
               && clear(cell);
       return exit(spawn, tenant.user(), breach, diskFull, begun, unstored);
     } finally {
+      note.close();
       launcher.scratch().remove(scratch);
       if (reusable) {
         launcher.cells().giveBack(cell, tenant);

@@ -36,6 +36,7 @@ public final class LimitWatch {
   private final DesiredState desired;
   private final @Nullable Integer askedMb;
   private final long processLimit;
+  private final boolean survivesOom;
   private final long patienceNanos;
   private long wantedCeilingBytes = NO_CEILING;
   private long ceilingBytes = NO_CEILING;
@@ -50,13 +51,16 @@ public final class LimitWatch {
   /**
    * @param askedMb the task's own limit of memory, which is kept here if no cgroup does that
    * @param marginBytes how far tasks can pass their ceilings before the kernel kills one
+   * @param survivesOom whether its other processes go on when one is killed at its own limit
    */
   public LimitWatch(
       Cell cell,
       DesiredState desired,
       @Nullable Integer askedMb,
       long processLimit,
-      long marginBytes) {
+      long marginBytes,
+      boolean survivesOom) {
+    this.survivesOom = survivesOom;
     this.askedMb = askedMb;
     patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
     this.cell = cell;
@@ -98,7 +102,7 @@ public final class LimitWatch {
 
   /** Version 1 kills one process, and says so first. The others must not take their next step. */
   public void onShortage() throws IOException {
-    if (cell.groups().reachedOwnMemoryLimit()) {
+    if (cell.groups().reachedOwnMemoryLimit() && !survivesOom) {
       cell.groups().setFrozen(true);
       desired.kill();
     } else {
@@ -153,7 +157,9 @@ public final class LimitWatch {
       desired.fail(CommandRun.overProcesses(processLimit));
     } else if (askedMb != null && cell.processes().holdsUnlimited(sample, (long) askedMb << 20)) {
       desired.fail("killed for lack of memory; its limit is " + askedMb + " MiB");
-    } else if (cell.groups().ranOutOfMemory() || cell.groups().ranOutOfProcesses()) {
+    } else if ((cell.groups().ranOutOfMemory()
+            && !(survivesOom && cell.groups().reachedOwnMemoryLimit()))
+        || cell.groups().ranOutOfProcesses()) {
       // The rest of the task must not go on as if nothing had happened.
       desired.kill();
     }

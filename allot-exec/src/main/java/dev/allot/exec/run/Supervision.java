@@ -48,6 +48,7 @@ final class Supervision {
   private final CpuWatch cpu;
   private final LimitWatch limits;
   private final LeftoverGrace grace;
+  private final KillNote note;
 
   private final List<Runnable> askers = new ArrayList<>();
   private boolean started;
@@ -71,7 +72,9 @@ final class Supervision {
       RunTimes times,
       CpuShare share,
       LimitWatch limits,
-      LeftoverGrace grace) {
+      LeftoverGrace grace,
+      KillNote note) {
+    this.note = note;
     this.grace = grace;
     this.cell = cell;
     this.spawn = spawn;
@@ -334,6 +337,7 @@ final class Supervision {
   private long steer() throws IOException {
     CellProcesses processes = cell.processes();
     if (spawn.launch() != null) {
+      note.follow(processes, spawn.livingMainPid());
       for (TaskSignal signal : desired.takeSignals()) {
         processes.signal(signal, spawn.livingMainPid(), cell.server() != null);
       }

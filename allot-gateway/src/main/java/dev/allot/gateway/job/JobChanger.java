@@ -12,6 +12,7 @@ import dev.allot.api.Reply;
 import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.gateway.call.Gather;
+import dev.allot.gateway.call.NewOptions;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
@@ -30,7 +31,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds, releases, reorders, cancels and closes jobs. A call reads the job with its reruns,
+ * Holds, releases, reorders, limits, cancels and closes jobs. A call reads the job with its reruns,
  * compares them with what its caller saw, and has the shards apply the change only to what it has
  * read. It then raises their controls' versions at their home, and is answered once every shard has
  * committed those. So no owner grants a task without a hold, and no late copy of any step changes
@@ -75,10 +76,14 @@ public final class JobChanger {
   }
 
   public void change(JobChange change, Terms terms, Reply<List<Job>> reply) {
-    if (change.held() == null && change.priority() == null) {
-      throw ApiException.invalid("held: give this, or priority, or both");
+    TaskRules.check(change);
+    NewOptions.require(change, jobs.level());
+    Control call = new Control(change, terms, reply);
+    String problem = jobs.lanes().timeLimitProblem(call.name.lane(), change.timeLimitMs());
+    if (problem != null) {
+      throw ApiException.invalid(problem);
     }
-    new Control(change, terms, reply).read();
+    call.read();
   }
 
   public void cancel(String lane, String job, Terms terms, Reply<List<Job>> reply) {
@@ -199,7 +204,7 @@ public final class JobChanger {
     final <T> void forEach(List<T> line, Step<T> step, Runnable then) {
       Countdown ends = new Countdown(line.size(), () -> goOn(then));
       for (int i = 0; i < line.size(); i++) {
-        step.take(line.get(i), terms.stamp().plus(2 * i % AuditStamp.IDS_PER_CALL), ends::done);
+        step.take(line.get(i), terms.stamp().plus(4 * i % AuditStamp.IDS_PER_CALL), ends::done);
       }
     }
 
@@ -308,7 +313,13 @@ public final class JobChanger {
     @Override
     JobChange changeOf(JobRecord job) {
       return stale && Boolean.FALSE.equals(change.held()) && !job.mayHoldTasks()
-          ? new JobChange(change.lane(), change.job(), null, change.priority())
+          ? new JobChange(
+              change.lane(),
+              change.job(),
+              null,
+              change.priority(),
+              change.timeLimitMs(),
+              change.maxRunning())
           : change;
     }
 

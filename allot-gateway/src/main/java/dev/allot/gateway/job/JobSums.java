@@ -132,6 +132,8 @@ final class JobSums {
         sum.held(),
         record == null ? null : record.control().priority(),
         link == null || link.id() <= 0 ? null : Long.valueOf(link.id()),
-        (record != null && record.control().held()) ? Boolean.TRUE : null);
+        (record != null && record.control().held()) ? Boolean.TRUE : null,
+        record == null ? null : record.control().timeLimitMs(),
+        record == null ? null : record.control().maxRunning());
   }
 }

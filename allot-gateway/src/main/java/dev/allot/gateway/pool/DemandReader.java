@@ -92,7 +92,10 @@ public final class DemandReader {
         if (tasks > 0) {
           usedOfJob.merge(job, tasks, Long::sum);
           caps.forEach(cap -> usedOfCap.merge(cap.id(), tasks * width, Long::sum));
-          counts.merge(normalized(line.shape()), tasks, Long::sum);
+          // No new worker would help a task that names its machines.
+          if (!line.shape().namesItsHosts()) {
+            counts.merge(normalized(line.shape()), tasks, Long::sum);
+          }
         }
       }
     }
@@ -157,6 +160,7 @@ public final class DemandReader {
         shape.account(),
         shape.exclusive(),
         false,
-        false);
+        false,
+        null);
   }
 }

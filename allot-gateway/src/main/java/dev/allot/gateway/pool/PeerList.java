@@ -85,7 +85,8 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.sinceMs(),
         peer.disk(),
         peer.workerOnly(),
-        peer.restartedAtMs());
+        peer.restartedAtMs(),
+        peer.memoryMb());
   }
 
   /** However long ago they went. */
@@ -183,6 +184,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         sinceMs == 0 ? null : sinceMs,
         Member.diskName(peer.disk()),
         peer.workerOnly(),
-        peer.plannedStop().backAtMs());
+        peer.plannedStop().backAtMs(),
+        peer.memoryMb() == 0 ? null : Long.valueOf(peer.memoryMb()));
   }
 }

@@ -6,7 +6,6 @@ import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.TaskRequest;
-import dev.allot.api.Times;
 import dev.allot.gateway.call.Gather;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -41,12 +40,7 @@ public final class Admissibility {
     if (!lane.leaf()) {
       return "lane: '" + task.lane() + "' is a group; tasks go to a lane under it";
     }
-    Long limitMs = lanes.timeLimitMsOf(lane.id());
-    if (limitMs != null && task.timeLimitMs() != null && task.timeLimitMs() > limitMs) {
-      return "time_limit_ms: %s is more than the %s that lane '%s' allows"
-          .formatted(Times.format(task.timeLimitMs()), Times.format(limitMs), task.lane());
-    }
-    return null;
+    return lanes.timeLimitProblem(lane.id(), task.timeLimitMs());
   }
 
   /** Why one of a request's parts is invalid, starting with the field at fault, or null. */

@@ -8,6 +8,7 @@ import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.Subscription;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ final class JobEntry {
   long size;
   int spareIds;
   boolean anyHeld;
+  @Nullable Subscription subscription;
 
   /** Whether a task of the request names it. */
   boolean followed;
@@ -88,7 +90,8 @@ final class JobEntry {
         anyHeld,
         !images.isEmpty() && (siblings.isEmpty() || hasHadItsTurn) ? new TreeMap<>(images) : null,
         spareIds == 0 ? null : spareIds,
-        followed ? true : null);
+        followed ? true : null,
+        subscription);
   }
 
   /** Only the first answer tells how the job was before this request. */

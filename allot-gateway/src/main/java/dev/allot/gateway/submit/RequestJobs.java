@@ -36,6 +36,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.LaneKey;
 import dev.allot.shard.model.NewTask;
+import dev.allot.shard.model.Subscription;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Opening;
@@ -173,6 +174,7 @@ public final class RequestJobs {
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
       entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
       entry.anyHeld |= task.job().sentHeld();
+      entry.subscription = entry.subscription != null ? entry.subscription : Subscription.of(task);
       ImagePin pin = ImagePin.of(task);
       if (pin != null && rerun == null) {
         entry.images.putIfAbsent(pin.name(), pin.digest());

@@ -23,7 +23,8 @@ class PeerNamesTest {
 
   private static Peers.Peer peer(String id, String host, String address, String url) {
     return new Peers.Peer(
-        id, address, 1, "up", List.of(), "", host, url, Map.of(), false, null, "", false, null);
+        id, address, 1, "up", List.of(), "", host, url, Map.of(), false, null, "", false, null,
+        null);
   }
 
   @Test

@@ -102,7 +102,8 @@ final class CannedPool implements PoolApi {
                   5L,
                   "d",
                   true,
-                  6L)));
+                  6L,
+                  4096L)));
 
   final BlockingQueue<Object> asked = new LinkedBlockingQueue<>();
   final BlockingQueue<Reply<Task>> held = new LinkedBlockingQueue<>();

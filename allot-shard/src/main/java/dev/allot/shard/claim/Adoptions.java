@@ -150,7 +150,7 @@ public final class Adoptions {
         outbox
             .to(successor.id())
             .checks()
-            .add(new WorkerMessage.Check(task, claim.number(), false));
+            .add(new WorkerMessage.Check(task, claim.number(), false, null));
       }
     }
   }

@@ -28,6 +28,7 @@ import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
+import dev.allot.task.TimeLimit;
 import dev.allot.task.Urgency;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
@@ -103,6 +104,7 @@ public final class Claims {
     this.outbox = outbox;
     this.trackRecords = trackRecords;
     this.loop = loop;
+    state.onNewTimeLimit(this::check);
     adoptions = new Adoptions(state, outbox, router, this::expire, loop);
   }
 
@@ -160,6 +162,10 @@ public final class Claims {
                 ? null
                 : trackRecords.granted(
                     queue.lanePart.lane(), state.shard, claim.number(), worker)));
+    if (queue.control.timeLimit() != null) {
+      check(claim);
+    }
+    state.granted(queue, task.spec());
     if (task.spec().policy().runsAtMostOnce() && state.mayHaveForgottenRunOf(task.ref())) {
       // It has no allowance, so it cannot start, and its worker's answer frees the slots.
       Claim stopping = claim.stopped();
@@ -213,14 +219,20 @@ public final class Claims {
             && claim.state() != Claim.State.CANCELLED) {
           renew(run, standing, claim.slots() * Purse.FIRST_ALLOWANCE_MS);
         }
-        if (claim.state() != Claim.State.CANCELLED) {
+        TimeLimit limit = timeLimitOf(claim);
+        if (limit != null && limit.isNewerThan(news.timeLimitVersion())) {
+          check(claim);
+        } else if (claim.state() != Claim.State.CANCELLED) {
           unconfirmed.remove(news.claim());
         }
       } else if (state.era() > 0) {
         // The shard may have gone back in time. The order waits for a commit, so a deposed owner
         // cannot
         // stop its successor's runs.
-        outbox.to(worker).checks().add(new WorkerMessage.Check(news.task(), news.claim(), true));
+        outbox
+            .to(worker)
+            .checks()
+            .add(new WorkerMessage.Check(news.task(), news.claim(), true, null));
       }
     }
     for (TaskRef task : report.chronic()) {
@@ -617,9 +629,15 @@ public final class Claims {
     outbox.to(requireNonNull(claim.worker())).checks().add(checkOf(claim));
   }
 
-  private static WorkerMessage.Check checkOf(Claim claim) {
+  private WorkerMessage.Check checkOf(Claim claim) {
     return new WorkerMessage.Check(
-        claim.task(), claim.number(), claim.state() != Claim.State.RUNNING);
+        claim.task(), claim.number(), claim.state() != Claim.State.RUNNING, timeLimitOf(claim));
+  }
+
+  private @Nullable TimeLimit timeLimitOf(Claim claim) {
+    TaskQueue queue = state.queueOf(claim.task());
+    TimeLimit limit = queue.control.timeLimit();
+    return limit == null ? null : limit.within(queue.lanePart.team().timeLimitMs());
   }
 
   /** A result that the owner itself supplies. */

@@ -69,6 +69,23 @@ final class JobOrder {
     }
   }
 
+  /** For storing. A new owner could not add a request up again, once some shard has moved. */
+  JobPermitReport withWholeRequests(JobPermitReport report) {
+    List<Arrival> arrivals =
+        report.arrivalsOrNone().stream()
+            .map(
+                one ->
+                    whole.contains(one.request())
+                        ? new Arrival(
+                            one.job(), one.request(), one.request().tasks(), one.firstItem())
+                        : one)
+            .toList();
+    return arrivals.isEmpty()
+        ? report
+        : new JobPermitReport(
+            report.shard(), report.term(), report.number(), report.parts(), report.era(), arrivals);
+  }
+
   Set<JobRef> jobs() {
     return waiting.rowKeySet();
   }

@@ -97,7 +97,7 @@ public final class JobPermitIssuer {
     JobPermitReport after = report.withParts(held);
     record(after);
     if (changed || !after.equals(report)) {
-      batch.put(RowKeys.permits(report.shard()), after);
+      batch.put(RowKeys.permits(report.shard()), order.withWholeRequests(after));
       batch.afterCommit(() -> reply.accept(more));
     } else {
       reply.accept(more);

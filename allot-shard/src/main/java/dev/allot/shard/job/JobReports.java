@@ -1,25 +1,31 @@
 package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.allot.api.Result;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
+import dev.allot.env.Notifier;
 import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.KeyRow;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.result.CommandText;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the homes of jobs how far this shard's tasks of them have got. */
 public final class JobReports {
@@ -43,6 +49,30 @@ public final class JobReports {
     boolean failed = task.state() != Task.State.SUCCEEDED && !task.wasSkipped();
     if (!queue.key().job().isEmpty() && (failed || queue.unfinished() == 0)) {
       due.merge(queue.job(), failed, Boolean::logicalOr);
+    }
+    if (failed
+        && !queue.toldFailure
+        && task.request() != null
+        && task.request().notifyTo() != null) {
+      queue.toldFailure = true;
+      Result result = requireNonNull(task.result());
+      String reason = requireNonNullElse(result.reason(), "exit code " + result.exitCode());
+      tell(
+          queue.job(),
+          new Notifier.Failure(task.id(), task.state(), CommandText.shortened(reason)));
+    }
+  }
+
+  public void granted(TaskQueue queue, TaskSpec task) {
+    if (!queue.toldStart && task.job().notifyTo() != null) {
+      queue.toldStart = true;
+      tell(queue.job(), null);
+    }
+  }
+
+  private void tell(JobRef job, Notifier.@Nullable Failure failure) {
+    if (job.livesIn(state.lanes)) {
+      mail.post(job.homeIn(state.lanes), new Letter.News(job, failure));
     }
   }
 

@@ -59,6 +59,8 @@ public record FlatResult(
             null,
             null,
             null,
+            null,
+            null,
             null);
     return request == null
         ? new StoredResult(task, null, null)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.JobChange;
 import dev.allot.api.Since;
+import dev.allot.task.TimeLimit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,12 @@ public record JobControl(
     @Nullable Integer priority,
     @Since(6) @Nullable Long cancelledIn,
     @Since(6) @Nullable Long cancelledAtMs,
-    @Since(7) @Nullable Boolean closed) {
+    @Since(7) @Nullable Boolean closed,
+    @Since(7) @Nullable TimeLimit timeLimit,
+    @Since(7) @Nullable Integer maxRunning) {
 
-  public static final JobControl NONE = new JobControl(0, false, 0, null, null, null, null);
+  public static final JobControl NONE =
+      new JobControl(0, false, 0, null, null, null, null, null, null);
 
   /** Its version is above both this one's and {@code floor}. */
   public JobControl with(JobChange change, long floor) {
@@ -37,12 +41,22 @@ public record JobControl(
         change.priority() != null ? change.priority() : priority,
         cancelledIn,
         cancelledAtMs,
-        closed);
+        closed,
+        change.timeLimitMs() != null ? new TimeLimit(next, change.timeLimitMs()) : timeLimit,
+        change.maxRunning() != null ? change.maxRunning() : maxRunning);
   }
 
   public JobControl asCancel(long dateMs, boolean forGood) {
     return new JobControl(
-        version, held, releasedIn, priority, version, dateMs, forGood ? Boolean.TRUE : closed);
+        version,
+        held,
+        releasedIn,
+        priority,
+        version,
+        dateMs,
+        forGood ? Boolean.TRUE : closed,
+        timeLimit,
+        maxRunning);
   }
 
   public boolean cancelledSince(JobControl earlier) {
@@ -52,7 +66,9 @@ public record JobControl(
   /** Whether it has the settings that the change asks for. */
   public boolean has(JobChange change) {
     return (change.held() == null || change.held() == held)
-        && (change.priority() == null || change.priority().equals(priority));
+        && (change.priority() == null || change.priority().equals(priority))
+        && (change.timeLimitMs() == null || change.timeLimitMs().equals(timeLimitMs()))
+        && (change.maxRunning() == null || change.maxRunning().equals(maxRunning));
   }
 
   /** A release lifts only the holds that were asked for before it. */
@@ -67,6 +83,15 @@ public record JobControl(
 
   public int priorityOf(QueueKey queue) {
     return priority != null ? priority : queue.priority();
+  }
+
+  /** 0 if there is no limit. */
+  public int maxRunningOf(QueueKey queue) {
+    return maxRunning != null ? maxRunning : queue.maxRunning();
+  }
+
+  public @Nullable Long timeLimitMs() {
+    return timeLimit == null ? null : Long.valueOf(timeLimit.ms());
   }
 
   /** Rows and messages leave out that of a job which was never changed. */

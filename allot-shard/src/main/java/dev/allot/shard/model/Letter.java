@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Since;
+import dev.allot.env.Notifier;
 import dev.allot.view.AuditRecord;
 import java.util.Comparator;
 import java.util.List;
@@ -69,6 +70,10 @@ public sealed interface Letter {
           > 0;
     }
   }
+
+  /** To the home of a job that asks for notices: a task has started or, with a failure, ended. */
+  @Since(7)
+  record News(JobRef job, Notifier.@Nullable Failure failure) implements Letter {}
 
   /** From the home. */
   record Control(JobRef job, JobControl control) implements Letter {}

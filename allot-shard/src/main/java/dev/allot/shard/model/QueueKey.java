@@ -81,14 +81,15 @@ public record QueueKey(
     return Dependency.on(on.ref(), on.kind(), siblings, on.naming(), on.wasDone());
   }
 
-  public QueueKey withPriority(int other) {
+  /** As the control has changed it. */
+  public QueueKey under(JobControl control) {
     return new QueueKey(
         lane,
         job,
-        other,
+        control.priorityOf(this),
         shape,
         after,
-        maxRunning,
+        control.maxRunningOf(this),
         mended,
         lanesAwaited,
         jobId,
@@ -108,6 +109,9 @@ public record QueueKey(
     int bytes = BYTES_PER_QUEUE + 2 * job.length();
     for (String label : shape.labels()) {
       bytes += BYTES_PER_LABEL + 2 * label.length();
+    }
+    if (shape.hosts() != null) {
+      bytes += 4 * shape.hosts().describe().length();
     }
     for (Dependency awaited : Iterables.concat(after, requireNonNullElse(met, List.of()))) {
       bytes += BYTES_PER_AWAITED_JOB + 2 * awaited.job().length();

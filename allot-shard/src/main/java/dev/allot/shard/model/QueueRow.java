@@ -151,6 +151,10 @@ public record QueueRow(
     return requireNonNullElse(control, JobControl.NONE).priorityOf(key);
   }
 
+  public int maxRunning() {
+    return requireNonNullElse(control, JobControl.NONE).maxRunningOf(key);
+  }
+
   /** How many of a parked queue's tasks wait only for their turn. */
   public long ready() {
     return awaitsJobs() || heldTasks > 0 || (key.beginAtMs() > 0 && !begun)

@@ -67,6 +67,11 @@ public final class JobLimit {
     permits = Math.min(permits, most);
   }
 
+  /** Its permits were given under another limit, so it passes none of them on. */
+  void endTurn() {
+    turnEndsAtMs = Long.MIN_VALUE;
+  }
+
   /** Takes the answer to a report, which covers those that the report kept. */
   void granted(int more, long nowMs) {
     permits = Math.max(permits, inUse) + more;
@@ -99,7 +104,7 @@ public final class JobLimit {
   private int limit() {
     return queues.stream()
         .filter(queue -> queue.open() && queue.waiting() > 0)
-        .mapToInt(queue -> queue.key().maxRunning())
+        .mapToInt(queue -> queue.maxRunning())
         .min()
         .orElse(0);
   }

@@ -94,7 +94,7 @@ public final class JobLimits {
   }
 
   public void add(TaskQueue queue, Lane lane) {
-    if (queue.key().maxRunning() > 0) {
+    if (queue.maxRunning() > 0) {
       int home = homeOf(lane);
       int open = issuers.values().stream().mapToInt(issuer -> issuer.limits.size()).sum();
       JobLimit limit =
@@ -105,6 +105,21 @@ public final class JobLimits {
                   job -> new JobLimit(job, home, this::placeable, open < MOST_IN_ORDER));
       limit.queues.add(queue);
       queue.limit = limit;
+    }
+  }
+
+  /** Call it when a queue's limit has changed, with how many of its tasks are with workers. */
+  public void follow(TaskQueue queue, Lane lane, int withWorkers) {
+    JobLimit before = queue.limit;
+    if (before == null) {
+      add(queue, lane);
+      requireNonNull(queue.limit).inUse += withWorkers;
+    } else if (queue.maxRunning() == 0) {
+      before.inUse -= withWorkers;
+      remove(queue);
+      queue.limit = null;
+    } else {
+      before.endTurn();
     }
   }
 

@@ -64,7 +64,7 @@ public final class ParkedCounts {
   /** Counts a queue in or, with -1, out. Gives the number of its line. */
   public long count(QueueRow queue, int sign) {
     long waiting = queue.unfinished();
-    int limit = queue.key().maxRunning();
+    int limit = queue.maxRunning();
     long startable = limit == 0 ? queue.ready() : Math.min(queue.ready(), limit);
     tasks += sign * waiting;
     bytes += sign * queue.waitingBytes();

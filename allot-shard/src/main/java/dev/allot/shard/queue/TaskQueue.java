@@ -73,7 +73,7 @@ public final class TaskQueue {
   /** Change it through {@code ShardState.begin}. */
   public boolean begun;
 
-  /** Null unless its tasks have a {@code max_running}. */
+  /** Null unless it has a {@link #maxRunning}. */
   public @Nullable JobLimit limit;
 
   /**
@@ -89,6 +89,11 @@ public final class TaskQueue {
 
   /** Its claims whose tasks have their results, though they may still run. */
   public int stopping;
+
+  /** Whether this owner has told its job's home of a start, and of a failure. */
+  public boolean toldStart;
+
+  public boolean toldFailure;
 
   public int claims;
   public long running;
@@ -186,6 +191,11 @@ public final class TaskQueue {
 
   public int priority() {
     return control.priorityOf(key);
+  }
+
+  /** Its job's limit, or 0. */
+  public int maxRunning() {
+    return control.maxRunningOf(key);
   }
 
   /** Whether a user holds it. */
@@ -391,7 +401,7 @@ public final class TaskQueue {
   public QueueWork work(double speed, List<Long> doneMs, double laneDue, long nowMs) {
     boolean stream = appendedAtMs - times.acceptedAtMs() > SENT_WITHIN_MS;
     return new QueueWork(
-        key.withPriority(priority()),
+        key.under(control),
         cancelling ? 0 : waiting(),
         keptBack() || (items != null && items.anyAwaits()),
         times.acceptedAtMs() == 0 ? 0 : succeeded + failed,

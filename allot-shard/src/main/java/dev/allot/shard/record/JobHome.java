@@ -42,10 +42,16 @@ public final class JobHome {
   private byte @Nullable [] sweepFrom;
 
   public JobHome(
-      ShardState state, ShardBatch batch, JobMail mail, int shardCount, Runnable flush, Loop loop) {
+      ShardState state,
+      ShardBatch batch,
+      JobMail mail,
+      JobNotices notices,
+      int shardCount,
+      Runnable flush,
+      Loop loop) {
     this.state = state;
     this.mail = mail;
-    records = new RecordStore(state, batch, mail, shardCount, flush);
+    records = new RecordStore(state, batch, mail, notices, shardCount, flush);
     waits = new WaitGraph(batch, records);
     checks = new GapChecks(state, batch, records, mail, loop);
     registry = new Registry(state, batch, records, waits, checks);
@@ -93,6 +99,14 @@ public final class JobHome {
         && !record.sealed
         && question.era() == state.era()) {
       mail.post(shard, new Letter.Drop(question));
+    }
+  }
+
+  public void receive(Letter.News news) {
+    JobRecord record = records.find(news.job());
+    if (record != null) {
+      records.notices.hear(record, news.failure());
+      records.save(record);
     }
   }
 
@@ -176,6 +190,7 @@ public final class JobHome {
   public void tick(long poolsRetentionMs) {
     retentionMs = poolsRetentionMs;
     checks.tick();
+    records.notices.tick();
     // It goes by the shard's age, so that new owners neither repeat it nor put it off.
     long everyMs = Math.max(1, retentionMs / SWEEPS_PER_RETENTION);
     if (sweepFrom != null || state.ageMs / everyMs > sweptAtAgeMs / everyMs) {

@@ -11,6 +11,7 @@ import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.Letter;
+import dev.allot.shard.model.Subscription;
 import dev.allot.spec.WaitKind;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,6 +113,9 @@ public final class JobRecord {
   /** Whether something depends on it: a task has named it, or it was rerun or cancelled. */
   boolean sealed;
 
+  /** Null unless somebody is to be told of it. */
+  @Nullable Subscription subscription;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -150,6 +154,7 @@ public final class JobRecord {
     images.putAll(requireNonNullElse(row.images(), Map.of()));
     spareIds = requireNonNullElse(row.spareIds(), 0);
     sealed = Boolean.TRUE.equals(row.sealed());
+    subscription = row.subscription();
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -187,7 +192,8 @@ public final class JobRecord {
         successUndone ? true : null,
         imagesOrNull(),
         spareIdsOrNull(),
-        sealed ? true : null);
+        sealed ? true : null,
+        subscription);
   }
 
   public @Nullable Integer spareIdsOrNull() {

@@ -7,6 +7,7 @@ import dev.allot.shard.model.DeclaredTask;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.Subscription;
 import dev.allot.view.AuditStamp;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ public record Opening(
     @Since(6) @Nullable Boolean anyHeld,
     @Since(6) @Nullable Map<String, String> images,
     @Since(6) @Nullable Integer spareIds,
-    @Since(7) @Nullable Boolean seals) {
+    @Since(7) @Nullable Boolean seals,
+    @Since(7) @Nullable Subscription subscription) {
 
   /**
    * Says that the tasks repeat another job's.

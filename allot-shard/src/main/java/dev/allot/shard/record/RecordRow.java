@@ -5,6 +5,7 @@ import dev.allot.api.Since;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
+import dev.allot.shard.model.Subscription;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,8 @@ public record RecordRow(
     @Since(6) @Nullable Boolean successUndone,
     @Since(6) @Nullable Map<String, String> images,
     @Since(6) @Nullable Integer spareIds,
-    @Since(7) @Nullable Boolean sealed) {
+    @Since(7) @Nullable Boolean sealed,
+    @Since(7) @Nullable Subscription subscription) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same

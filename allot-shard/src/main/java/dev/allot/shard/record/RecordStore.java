@@ -53,12 +53,19 @@ public final class RecordStore {
   private final JobMail mail;
   private final int shardCount;
   private final Runnable flush;
+  public final JobNotices notices;
   private long next;
   private @Nullable Long resetInEra;
 
   /** {@code flush} appends the open batch, so that a scan sees its rows. */
   public RecordStore(
-      ShardState state, ShardBatch batch, JobMail mail, int shardCount, Runnable flush) {
+      ShardState state,
+      ShardBatch batch,
+      JobMail mail,
+      JobNotices notices,
+      int shardCount,
+      Runnable flush) {
+    this.notices = notices;
     this.state = state;
     this.batch = batch;
     this.mail = mail;
@@ -264,6 +271,7 @@ public final class RecordStore {
     }
     record.parts.toShelve.forEach(
         part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
+    notices.follow(record);
     RecordRow row = record.row();
     if (!row.equals(record.stored)) {
       batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);

@@ -113,6 +113,8 @@ public final class Registry {
     // A seal keeps a job from growing behind a follower, so what it gains before one does no harm.
     record.neverExtended = record.endings == 0 || (state.level >= 7 && record.neverExtended);
     record.successUndone = false;
+    record.subscription =
+        record.subscription != null ? record.subscription : opening.subscription();
     if (Boolean.TRUE.equals(opening.seals())) {
       noteSealer(new Entry(request, opening.name()));
     }
@@ -259,6 +261,14 @@ public final class Registry {
           ApiError.Code.CONFLICT,
           "spare_ids: job '%s' began with %d, and cannot get more; use another name"
               .formatted(name, record.spareIds));
+    }
+    if (opening.subscription() != null
+        && rerun == null
+        && (record == null || record.subscription == null)
+        && !records.notices.canSend()) {
+      return new ApiError(
+          ApiError.Code.CONFLICT,
+          "notify_to: the pool sends no notices until its operator gives every stable peer a --notify-program");
     }
     Map<String, String> fixed = record == null ? null : record.imagesOrNull();
     if (state.level >= 7

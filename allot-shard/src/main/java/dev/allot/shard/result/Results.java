@@ -89,7 +89,8 @@ public final class Results {
     boolean mayBeRerun = result != null && taskState != Task.State.SUCCEEDED;
     boolean running = taskState == Task.State.RUNNING;
     FileSpec files = result == null ? spec.process().files() : null;
-    long jobId = state.shownJobIdOf(state.queueOf(task.ref()));
+    TaskQueue queue = state.queueOf(task.ref());
+    long jobId = state.shownJobIdOf(queue);
     return new Task(
         new TaskId(state.shard, task.ref()).toString(),
         spec.key(),
@@ -115,7 +116,9 @@ public final class Results {
         jobId > 0 ? Long.valueOf(jobId) : null,
         spec.tags(),
         result == null ? spec.process().sets() : null,
-        files == null ? null : files.inputFrom());
+        files == null ? null : files.inputFrom(),
+        queue.control.timeLimitMs(),
+        queue.control.maxRunning());
   }
 
   /** As it is shown to those who may run it again. */

@@ -22,6 +22,7 @@ import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Member;
@@ -37,7 +38,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +129,8 @@ public final class ShardState {
   private final Loop loop;
   private Consumer<TaskQueue> onStopped = _ -> {};
   private Consumer<TaskQueue> onForgottenCancel = _ -> {};
+  private Consumer<Claim> onNewTimeLimit = _ -> {};
+  private BiConsumer<TaskQueue, TaskSpec> onGranted = (_, _) -> {};
 
   public ShardState(
       int shard, long term, LaneTree lanes, TaskCache cache, Loop loop, List<ShardRecord> journal) {
@@ -401,10 +406,39 @@ public final class ShardState {
           && queue.unfinished() > 0) {
         onForgottenCancel.accept(queue);
       }
+      JobControl before = queue.control;
       queue.control = control;
+      if (before.maxRunningOf(queue.key()) != queue.maxRunning()) {
+        limits.follow(queue, lanes.get(queue.key().lane()), claimsWithWorkers(queue).size());
+      }
       hold(queue, -1);
       changed(queue);
+      if (!Objects.equals(before.timeLimit(), control.timeLimit())) {
+        // A parked run hears of it once it has been adopted, and has said which limit it knows.
+        claimsWithWorkers(queue).stream().filter(Claim::holdsSlots).forEach(onNewTimeLimit);
+      }
     }
+  }
+
+  private List<Claim> claimsWithWorkers(TaskQueue queue) {
+    return queue.claims == 0
+        ? List.of()
+        : claims.values().stream()
+            .filter(claim -> claim.task().queue() == queue.id && claim.worker() != null)
+            .toList();
+  }
+
+  /** The action is told of each claim whose worker must hear of its job's new time limit. */
+  public void onNewTimeLimit(Consumer<Claim> action) {
+    onNewTimeLimit = action;
+  }
+
+  public void onGranted(BiConsumer<TaskQueue, TaskSpec> action) {
+    onGranted = action;
+  }
+
+  public void granted(TaskQueue queue, TaskSpec task) {
+    onGranted.accept(queue, task);
   }
 
   /**

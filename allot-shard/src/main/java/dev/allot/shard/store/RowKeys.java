@@ -44,6 +44,7 @@ public final class RowKeys {
   private static final byte PARKED_OF_JOB = 'j';
   private static final byte KEPT_RESULTS = 'k';
   private static final byte PARKED_IN_LINE = 'l';
+  private static final byte NOTICE = 'n';
   private static final byte CLOSED_PART = 'p';
   private static final byte PARKED = 'q';
   private static final byte SUCCESSOR = 's';
@@ -284,6 +285,15 @@ public final class RowKeys {
 
   public static byte[] mail(int shard, long term, long number) {
     return named(MAIL, shard, "", 2 * Long.BYTES).putLong(term).putLong(number).array();
+  }
+
+  @Since(7)
+  public static byte[] notice(int lane, long dueAtMs, long job, long number) {
+    return named(NOTICE, lane, "", 3 * Long.BYTES)
+        .putLong(dueAtMs)
+        .putLong(job)
+        .putLong(number)
+        .array();
   }
 
   public static byte[] restore() {

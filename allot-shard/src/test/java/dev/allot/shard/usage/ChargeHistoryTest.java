@@ -175,6 +175,8 @@ class ChargeHistoryTest {
         null,
         null,
         null,
+        null,
+        null,
         null);
   }
 

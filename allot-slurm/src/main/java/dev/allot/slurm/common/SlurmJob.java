@@ -90,7 +90,7 @@ public record SlurmJob(
         state,
         task.cause() == null ? "None" : reasonOf(task.cause()),
         tags.getOrDefault(SlurmTag.USER.key(), requireNonNullElse(task.submitter(), "").intern()),
-        tags,
+        withChanges(tags, task),
         requireNonNullElse(result == null ? task.host() : result.host(), "").intern(),
         Math.max(0, task.attempts() - (state == SlurmState.PENDING ? 0 : 1)),
         task.acceptedAtMs(),
@@ -100,6 +100,20 @@ public record SlurmJob(
 
   public boolean awaitsItsNode() {
     return reason.equals(reasonOf(Explanation.Cause.SUSPENDED));
+  }
+
+  private static Map<String, String> withChanges(Map<String, String> asSent, Task task) {
+    if (task.timeLimitMs() == null && task.maxRunning() == null) {
+      return asSent;
+    }
+    Map<String, String> tags = new HashMap<>(asSent);
+    if (task.timeLimitMs() != null) {
+      tags.put(SlurmTag.MINUTES.key(), Long.toString(Math.ceilDiv(task.timeLimitMs(), 60_000)));
+    }
+    if (task.maxRunning() != null) {
+      tags.replace(SlurmTag.ARRAY.key(), task.maxRunning() == 0 ? "" : "%" + task.maxRunning());
+    }
+    return tags;
   }
 
   private static String reasonOf(Explanation.Cause cause) {

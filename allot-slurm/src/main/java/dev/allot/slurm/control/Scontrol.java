@@ -1,7 +1,5 @@
 package dev.allot.slurm.control;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.slurm.common.SlurmCaller;
@@ -13,14 +11,23 @@ import dev.allot.slurm.common.SlurmJobs;
 import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmProgram;
 import dev.allot.slurm.common.SlurmSyntax;
+import dev.allot.slurm.common.SlurmTimes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Shows and changes jobs. */
 public final class Scontrol implements SlurmProgram {
+  private static final Pattern CHANGE =
+      Pattern.compile(
+          "(?i)(Nice(?==[+-]?\\d{1,9}$)|ArrayTaskThrottle(?==\\d{1,9}$)|TimeLimit[+-]?)=(.+)");
+  private static final String WHAT_CHANGES =
+      "only a job's Nice=N, TimeLimit=TIME and ArrayTaskThrottle=N can be changed";
+
   private final SlurmCaller caller;
 
   public Scontrol(SlurmCaller caller) {
@@ -30,7 +37,7 @@ public final class Scontrol implements SlurmProgram {
   @Override
   public SlurmSyntax syntax() {
     return SlurmSyntax.of(
-            "show job|node|partition|hostnames|config [NAME] | hold|release|requeue JOB... | update JobId=JOB Nice=N | ping",
+            "show job|node|partition|hostnames|config [NAME] | hold|release|requeue JOB... | update JobId=JOB Nice=N|TimeLimit=T|ArrayTaskThrottle=N... | ping",
             "clusters,M= oneliner,o",
             "all,a details,d federation future,F hide local quiet,Q sibling")
         .refusing("uid,u=", "the token decides who you are")
@@ -53,8 +60,8 @@ public final class Scontrol implements SlurmProgram {
     }
     switch (verb.toLowerCase(Locale.ROOT)) {
       case "show" -> new ScontrolShow(caller, options.has("oneliner")).show(words);
-      case "hold", "uhold" -> idsIn(words).forEach(id -> change(id, true, null));
-      case "release" -> idsIn(words).forEach(id -> change(id, false, null));
+      case "hold", "uhold" -> idsIn(words).forEach(id -> hold(id, true));
+      case "release" -> idsIn(words).forEach(id -> hold(id, false));
       case "requeue" -> idsIn(words).forEach(this::requeue);
       case "update" -> update(words);
       case "ping" -> {
@@ -77,19 +84,68 @@ public final class Scontrol implements SlurmProgram {
   }
 
   private void update(List<String> words) {
-    Map<Boolean, List<String>> parted =
-        words.stream()
-            .collect(Collectors.partitioningBy(word -> word.matches("(?is)(?!job(id)?=)\\w+=.*")));
-    List<String> changes = requireNonNull(parted.get(true));
-    if (changes.size() != 1 || !changes.getFirst().matches("(?i)nice=[+-]?\\d{1,9}")) {
-      throw SlurmError.unsupported(
-          ("update " + String.join(" ", changes)).strip(), "only a job's Nice=N can be changed");
+    Map<String, String> changes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    List<String> jobs = new ArrayList<>();
+    for (String word : words) {
+      Matcher change = CHANGE.matcher(word);
+      if (change.matches()) {
+        changes.put(
+            change.group(1).replaceFirst("[+-]$", ""),
+            change.group(1).replaceFirst("\\w+", "") + change.group(2));
+      } else if (word.matches("(?is)(?!job(id)?=)\\w+[+-]?=.*")) {
+        throw SlurmError.unsupported("update " + word, WHAT_CHANGES);
+      } else {
+        jobs.add(word);
+      }
     }
-    int priority = -Integer.parseInt(changes.getFirst().substring("nice=".length()));
-    idsIn(requireNonNull(parted.get(false))).forEach(id -> change(id, null, priority));
+    if (changes.isEmpty()) {
+      throw SlurmError.unsupported("update", WHAT_CHANGES);
+    }
+    String nice = changes.get("Nice");
+    String time = changes.get("TimeLimit");
+    String throttle = changes.get("ArrayTaskThrottle");
+    for (SlurmJobId id : idsIn(jobs)) {
+      Job job = unfinished(id);
+      var _ =
+          caller
+              .client()
+              .changeJob(
+                  new JobChange(
+                      job.lane(),
+                      job.job(),
+                      null,
+                      nice == null ? null : Integer.valueOf(-Integer.parseInt(nice)),
+                      time == null ? null : Long.valueOf(limitMs(id, time)),
+                      throttle == null ? null : Integer.valueOf(throttle)));
+    }
   }
 
-  private void change(SlurmJobId id, @Nullable Boolean held, @Nullable Integer priority) {
+  /** With a sign, it is added to the job's present limit. */
+  private long limitMs(SlurmJobId id, String text) {
+    if (!text.matches("[+-].+") || text.equals("-1")) {
+      return 60_000 * SlurmTimes.limitMinutes(text);
+    }
+    long moreMs =
+        (text.startsWith("-") ? -60_000 : 60_000) * SlurmTimes.limitMinutes(text.substring(1));
+    return new SlurmJobs(caller.client())
+        .withIds(List.of(id)).stream()
+            .filter(job -> !job.state().hasEnded())
+            .findFirst()
+            .flatMap(SlurmJob::limitSeconds)
+            .map(seconds -> 1000 * seconds + moreMs)
+            .filter(ms -> ms > 0)
+            .orElseThrow(
+                () ->
+                    new SlurmError(
+                        "Job " + id + " has no time limit that could change by " + text));
+  }
+
+  private void hold(SlurmJobId id, boolean held) {
+    Job job = unfinished(id);
+    var _ = caller.client().changeJob(new JobChange(job.lane(), job.job(), held, null));
+  }
+
+  private Job unfinished(SlurmJobId id) {
     if (!id.indexes().isEmpty()) {
       throw SlurmError.unsupported("Changing " + id, "name the whole array");
     }
@@ -97,7 +153,7 @@ public final class Scontrol implements SlurmProgram {
     if (job.unfinished() == 0) {
       throw new SlurmError("Job has already finished for job " + id);
     }
-    var _ = caller.client().changeJob(new JobChange(job.lane(), job.job(), held, priority));
+    return job;
   }
 
   private void requeue(SlurmJobId id) {

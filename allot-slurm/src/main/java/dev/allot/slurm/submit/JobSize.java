@@ -134,6 +134,7 @@ record JobSize(
 
   boolean fits(Peers.Peer peer) {
     return peer.slots() >= cpus
+        && (peer.memoryMb() == null || peer.memoryMb() >= memoryMb)
         && peer.labels().containsAll(models)
         && devices.entrySet().stream()
             .allMatch(need -> peer.devices().getOrDefault(need.getKey(), 0) >= need.getValue());

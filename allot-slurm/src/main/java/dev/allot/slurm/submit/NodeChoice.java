@@ -6,7 +6,6 @@ import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,7 +16,10 @@ import java.util.stream.Stream;
  * Where a job may run. A task needs all of its labels, so of several alternatives it takes the
  * first that some peer can meet.
  */
-record NodeChoice(String partition, List<String> labels) {
+record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<String> excluded) {
+  /** Any peer has this much for its tasks, so a smaller job is not worth listing them. */
+  private static final int SURE_MEMORY_MB = 1_024;
+
   static NodeChoice of(SlurmOptions options, JobSize size, AllotClient client) {
     List<String> partitions =
         SlurmOptions.split(
@@ -28,9 +30,10 @@ record NodeChoice(String partition, List<String> labels) {
     boolean anyPeer =
         size.cpus() == 1
             && size.devices().isEmpty()
+            && size.memoryMb() <= SURE_MEMORY_MB
             && options.lastOf("constraint", "nodelist", "exclude").isEmpty();
     if (anyPeer && partitions.contains(SlurmCluster.DEFAULT_PARTITION)) {
-      return new NodeChoice(SlurmCluster.DEFAULT_PARTITION, List.of());
+      return new NodeChoice(SlurmCluster.DEFAULT_PARTITION, List.of(), Set.of(), Set.of());
     }
     // A job may wait for a machine that is down, but those that are up come first.
     Peers pool = client.peers();
@@ -48,46 +51,57 @@ record NodeChoice(String partition, List<String> labels) {
           "Invalid feature specification: no peer has the labels "
               + options.value("constraint").orElse(""));
     }
+    Set<String> known = peers.stream().map(Peers.Peer::host).collect(Collectors.toSet());
+    Set<String> hosts = namedHosts(options, known);
+    Set<String> excluded = new TreeSet<>(HostList.expand(options.value("exclude").orElse("")));
+    excluded.retainAll(known);
     List<NodeChoice> choices =
         partitions.stream()
-            .flatMap(name -> features.stream().map(some -> of(name, some, size)))
-            .toList();
-    NodeChoice choice =
-        Stream.of(pool.peers(), peers)
             .flatMap(
-                some ->
-                    choices.stream()
-                        .filter(each -> each.hostsAmong(some, size).findAny().isPresent()))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    SlurmSubmission.failed(
-                        "Requested node configuration is not available: no peer has "
-                            + choices.getFirst().describe(size)));
-    checkHosts(options, choice.hostsAmong(peers, size).collect(Collectors.toSet()));
-    return choice;
+                name ->
+                    features.stream()
+                        .map(
+                            some ->
+                                new NodeChoice(name, labelsOf(name, some, size), hosts, excluded)))
+            .toList();
+    return Stream.of(pool.peers(), peers)
+        .flatMap(
+            some ->
+                choices.stream()
+                    .filter(
+                        each ->
+                            some.stream().anyMatch(peer -> each.allows(peer) && size.fits(peer))))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                SlurmSubmission.failed(
+                    "Requested node configuration is not available: no peer has "
+                        + choices.getFirst().describe(size)));
   }
 
-  private static NodeChoice of(String partition, List<String> features, JobSize size) {
+  private static List<String> labelsOf(String partition, List<String> features, JobSize size) {
     Set<String> labels = new TreeSet<>(features);
     labels.addAll(size.models());
     if (!partition.equals(SlurmCluster.DEFAULT_PARTITION)) {
       labels.add(partition);
     }
-    return new NodeChoice(partition, List.copyOf(labels));
+    return List.copyOf(labels);
   }
 
-  private Stream<String> hostsAmong(List<Peers.Peer> peers, JobSize size) {
-    return peers.stream()
-        .filter(peer -> size.fits(peer) && peer.labels().containsAll(labels))
-        .map(Peers.Peer::host);
+  private boolean allows(Peers.Peer peer) {
+    return peer.labels().containsAll(labels)
+        && (hosts.isEmpty() || hosts.contains(peer.host()))
+        && !excluded.contains(peer.host());
   }
 
   private String describe(JobSize size) {
     return size.cpus()
         + (size.cpus() == 1 ? " slot" : " slots")
         + (size.devices().isEmpty() ? "" : " and " + SlurmCluster.gres(size.devices()))
-        + (labels.isEmpty() ? "" : " and the labels " + String.join(",", labels));
+        + (labels.isEmpty() ? "" : " and the labels " + String.join(",", labels))
+        + (size.memoryMb() == 0 ? "" : " and " + size.memoryMb() + " MiB for tasks")
+        + (hosts.isEmpty() ? "" : " on " + String.join(" or ", hosts))
+        + (excluded.isEmpty() ? "" : " outside " + String.join(",", excluded));
   }
 
   private static List<List<String>> alternatives(String constraint) {
@@ -101,18 +115,20 @@ record NodeChoice(String partition, List<String> labels) {
         .toList();
   }
 
-  /** A pool places by label, so these options hold only if they rule out no machine that fits. */
-  private static void checkHosts(SlurmOptions options, Set<String> possible) {
-    Set<String> named = Set.copyOf(HostList.expand(options.value("nodelist").orElse("")));
-    if (named.size() > 1) {
-      throw SlurmError.unsupported("--nodelist of several nodes", "a job runs on one machine");
+  /** Slurm gives a job all the nodes that it lists, unless it asks for fewer. */
+  private static Set<String> namedHosts(SlurmOptions options, Set<String> known) {
+    Set<String> named = new TreeSet<>(HostList.expand(options.value("nodelist").orElse("")));
+    if (named.size() > 1 && !options.has("nodes")) {
+      throw SlurmError.unsupported(
+          "--nodelist of several nodes",
+          "a job runs on one machine; add --nodes=1 for any one of them");
     }
-    String advice = "choose machines by their labels, with --partition or --constraint";
-    if (!named.isEmpty() && !named.equals(possible)) {
-      throw SlurmError.unsupported("--nodelist", advice);
+    for (String host : named) {
+      if (!known.contains(host)) {
+        throw SlurmSubmission.failed(
+            "Invalid node name specified: no peer is on " + host + "; see sinfo");
+      }
     }
-    if (!Collections.disjoint(possible, HostList.expand(options.value("exclude").orElse("")))) {
-      throw SlurmError.unsupported("--exclude", advice);
-    }
+    return named;
   }
 }

@@ -74,6 +74,7 @@ public final class Sbatch implements SlurmProgram {
     String code =
         "command -p cat >\"$allot_script\" || exit\n"
             + JobShell.redirectionsOfScript(options)
+            + "exec %d>&2\n".formatted(SlurmSubmission.KILL_NOTE_FD)
             + JobShell.input(options)
             + JobShell.execBehindRelays(
                 ShellText.words(script.interpreter()) + " \"$allot_script\" \"$@\"");

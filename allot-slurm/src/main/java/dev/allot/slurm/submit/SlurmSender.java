@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class SlurmSender {
 
   private final SlurmCaller caller;
   private final String command;
+  private final Consumer<String> warn;
   private final @Nullable Supplier<List<Long>> namesakes;
 
   /** A task of the job that the pool may have. */
@@ -41,7 +43,12 @@ final class SlurmSender {
   record Sent(List<TaskRequest> tasks, Submission first) {}
 
   /** {@code namesakes} lists the unfinished jobs with which a singleton must not run. */
-  SlurmSender(SlurmCaller caller, String command, @Nullable Supplier<List<Long>> namesakes) {
+  SlurmSender(
+      SlurmCaller caller,
+      String command,
+      Consumer<String> warn,
+      @Nullable Supplier<List<Long>> namesakes) {
+    this.warn = warn;
     this.caller = caller;
     this.command = command;
     this.namesakes = namesakes;
@@ -163,6 +170,10 @@ final class SlurmSender {
       }
       return whole(tasks, answers);
     } catch (ApiException e) {
+      List<TaskRequest> plainer = inPool == null ? without(e.error().message(), tasks) : tasks;
+      if (!plainer.getFirst().equals(tasks.getFirst())) {
+        return store(plainer);
+      }
       throw SlurmSubmission.failed(
           e.error()
                   .message()
@@ -172,6 +183,20 @@ final class SlurmSender {
                   ? ""
                   : "; some of it may have run, so see sacct before you send it again"));
     }
+  }
+
+  /** A job runs without what this pool cannot do, if that changes nothing of its work. */
+  private List<TaskRequest> without(String refusal, List<TaskRequest> tasks) {
+    if (refusal.contains("survive_oom")) {
+      return tasks.stream().map(task -> task.toBuilder().surviveOom(null).build()).toList();
+    }
+    if (refusal.matches("(?s).*notify_(to|on)\\b.*")) {
+      warn.accept("--mail-type is ignored: " + refusal.replaceFirst(".*notify_(to|on): ", ""));
+      return tasks.stream()
+          .map(task -> task.toBuilder().notifyTo(null).notifyOn(null).build())
+          .toList();
+    }
+    return tasks;
   }
 
   private List<Submission> sendFirst(List<TaskRequest> tasks) {

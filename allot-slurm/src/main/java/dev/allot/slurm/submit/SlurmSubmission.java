@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -38,6 +40,9 @@ final class SlurmSubmission {
   /** Slurm's default KillWait. */
   private static final long GRACE_MS = 30_000;
 
+  /** A script has its error file there too, for its peer to find. */
+  static final int KILL_NOTE_FD = 197;
+
   private static final int MAX_TAG_CHARS = 400;
   private static final int MAX_NAME_CHARS = 60;
   private static final int ACCOUNTS_NAMED = 10;
@@ -46,6 +51,7 @@ final class SlurmSubmission {
 
   private final SlurmOptions options;
   private final SlurmCaller caller;
+  private final Consumer<String> warn;
   private final String name;
   private final JobSize size;
   private final long minutes;
@@ -56,6 +62,7 @@ final class SlurmSubmission {
   SlurmSubmission(SlurmOptions options, String name, SlurmCaller caller, Consumer<String> warn) {
     this.options = options;
     this.caller = caller;
+    this.warn = warn;
     this.name = options.value("job-name").orElse(name);
     size = JobSize.of(options);
     minutes = options.value("time").map(SlurmTimes::limitMinutes).orElse(0L);
@@ -110,6 +117,9 @@ final class SlurmSubmission {
             .exclusive(size.exclusive())
             .devices(size.devices())
             .needs(nodes.labels())
+            .hosts(nodes.hosts().isEmpty() ? null : List.copyOf(nodes.hosts()))
+            .excludeHosts(nodes.excluded().isEmpty() ? null : List.copyOf(nodes.excluded()))
+            .surviveOom(true)
             .timeLimitMs(minutes == 0 ? null : 60_000 * minutes)
             .graceMs(GRACE_MS)
             .killLeftovers(true)
@@ -123,6 +133,7 @@ final class SlurmSubmission {
                     .map(text -> SlurmTimes.momentMs(text, SlurmTimes.now(), true))
                     .orElse(null));
     options.value("signal").ifPresent(text -> addWarning(text, task));
+    addMail(task);
     return () -> {
       new DependencyOption(
               options.value("dependency").orElse(""),
@@ -140,7 +151,7 @@ final class SlurmSubmission {
   SlurmSender sender(String command) {
     boolean singleton =
         SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
-    return new SlurmSender(caller, command, singleton ? this::namesakes : null);
+    return new SlurmSender(caller, command, warn, singleton ? this::namesakes : null);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */
@@ -167,6 +178,7 @@ final class SlurmSubmission {
 
   private void setVariables(String lane, NodeChoice nodes) throws IOException {
     variables.put("SLURM_CLUSTER_NAME", SlurmCluster.NAME);
+    variables.put(TaskRequest.KILL_NOTE_VARIABLE, Integer.toString(KILL_NOTE_FD));
     variables.put("SLURM_JOB_ACCOUNT", lane);
     variables.put("SLURM_JOB_NAME", name);
     variables.put("SLURM_JOB_PARTITION", nodes.partition());
@@ -264,6 +276,30 @@ final class SlurmSubmission {
     task.warnSignal(TaskSignal.nameOf(parts.group(2)))
         .warnBeforeMs(1000 * Long.parseLong(requireNonNullElse(parts.group(3), "60")))
         .warnTo(toScript ? TaskSignal.MAIN : SlurmCluster.STEPS);
+  }
+
+  /**
+   * As in Slurm, an address alone asks for nothing. A bad one must not keep the job from running.
+   */
+  private void addMail(TaskRequest.Builder task) {
+    Set<String> events = new TreeSet<>();
+    for (String type : SlurmOptions.split(options.value("mail-type").orElse(""))) {
+      switch (type.toUpperCase(Locale.ROOT)) {
+        case "NONE" -> events.clear();
+        case "BEGIN" -> events.add("started");
+        case "END" -> events.add("ended");
+        case "FAIL", "TIME_LIMIT", "INVALID_DEPEND" -> events.add("failed");
+        case "ALL" -> events.addAll(TaskRequest.NOTIFY_EVENTS);
+        default ->
+            warn.accept(
+                "--mail-type=" + type + " is ignored: a job has notices of its start and its end");
+      }
+    }
+    if (!events.isEmpty()) {
+      task.notifyTo(
+              options.value("mail-user").filter(user -> !user.isBlank()).orElse(caller.user()))
+          .notifyOn(List.copyOf(events));
+    }
   }
 
   private List<Long> namesakes() {

@@ -11,7 +11,7 @@ final class SubmitSyntax {
       dependency,d= error,e= exclude,x= exclusive? export= gpus,G= gpus-per-node= gpus-per-task= gres=
       hold,H input,i= job-name,J= mem= mem-per-cpu= mem-per-gpu= mincpus= nice? nodelist,w= nodes,N=
       ntasks,n= ntasks-per-gpu= ntasks-per-node,tasks-per-node= open-mode= output,o= overcommit,O
-      partition,p= propagate? quiet,Q signal= time,t=
+      mail-type= mail-user= partition,p= propagate? quiet,Q signal= time,t=
       """;
 
   private static final String HARMLESS =
@@ -128,7 +128,6 @@ final class SubmitSyntax {
 
   private static SlurmSyntax withShared(SlurmSyntax syntax) {
     return SlurmCluster.ignoringOthers(syntax)
-        .ignoring("mail-type= mail-user=", "allot sends no mail")
         .ignoring(
             "qos,q= priority= time-min= prefer= reservation=",
             "the weights of lanes decide what runs when")

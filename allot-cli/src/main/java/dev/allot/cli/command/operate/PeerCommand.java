@@ -188,6 +188,13 @@ public class PeerCommand extends Subcommand {
   @Mixin final ImageOptions images = new ImageOptions();
 
   @Option(
+      names = "--notify-program",
+      paramLabel = "PROGRAM",
+      description =
+          "Sends jobs' notices, as `PROGRAM -s SUBJECT TARGET`. Give it to every stable peer.")
+  @Nullable Path notifyProgram;
+
+  @Option(
       names = "--record-runs",
       paramLabel = "FILE",
       description = "Append each run's start and end, for benchmarks.")
@@ -227,6 +234,11 @@ public class PeerCommand extends Subcommand {
         throw usage("--data: " + part + " is not a folder");
       }
     }
+    if (notifyProgram != null
+        && !(Files.isRegularFile(notifyProgram) && Files.isExecutable(notifyProgram))) {
+      throw usage(
+          "--notify-program: " + notifyProgram + " is not the path of a program that can run");
+    }
     if (recordRuns != null && !Files.isDirectory(recordRuns.toAbsolutePath().resolveSibling("."))) {
       throw usage("--record-runs: there is no folder for " + recordRuns);
     }
@@ -257,7 +269,8 @@ public class PeerCommand extends Subcommand {
         healthCheck,
         recordRuns,
         fileStore.config(),
-        images.config());
+        images.config(),
+        notifyProgram);
   }
 
   static final class Addresses implements ITypeConverter<Address> {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
       JobCommand.Watch.class,
       JobChangeCommand.Hold.class,
       JobChangeCommand.Release.class,
-      JobChangeCommand.SetPriority.class,
+      JobChangeCommand.Set.class,
       JobCommand.Cancel.class,
       JobCommand.Close.class,
       JobRerunCommand.class

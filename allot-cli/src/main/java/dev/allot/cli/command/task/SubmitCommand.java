@@ -18,6 +18,7 @@ import dev.allot.cli.job.Templates;
 import dev.allot.cli.job.Uploads;
 import dev.allot.cli.output.Warnings;
 import dev.allot.client.AllotClient;
+import dev.allot.slurm.common.SlurmCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,9 @@ public final class SubmitCommand extends Subcommand {
       return MakeFunction.runHere(task.command, host());
     }
     AllotClient client = connection.open(host());
+    if (task.lane == null && job.jsonLines == null) {
+      task.lane = onlyLane(client);
+    }
     var warn = new Warnings(err());
     TaskRequest template = task.template(host(), warn);
     if (readersOfInput() == 0
@@ -56,6 +60,14 @@ public final class SubmitCommand extends Subcommand {
     Set<String> added = job.array == null ? Set.of() : Set.of(ArraySource.SLURM_INDEX);
     OtherSchedulers.check(Templates.withFolderLocated(template), added, warn);
     return job.given() == 0 ? submitOne(client, template) : submitJob(client, template);
+  }
+
+  private String onlyLane(AllotClient client) {
+    List<String> lanes = SlurmCluster.accounts(client);
+    if (lanes.size() != 1) {
+      throw usage("--lane is missing; `allot lanes` lists them");
+    }
+    return lanes.getFirst();
   }
 
   private void checkOptions() {
@@ -80,11 +92,14 @@ public final class SubmitCommand extends Subcommand {
     if (task.hold != null && task.job == null && job.given() == 0) {
       throw usage("--hold needs --job, as `allot job release` takes a job's name");
     }
+    if (task.notifyOn != null && task.notifyTo == null && job.jsonLines == null) {
+      throw usage("--notify-on needs --notify");
+    }
+    if (task.notifyTo != null && task.job == null && job.given() == 0) {
+      throw usage("--notify needs --job, which names the task in the notice");
+    }
     if (task.afterEach != null && job.given() == 0) {
       throw usage("--after-each needs --array, --each-line or --json-lines");
-    }
-    if (task.lane == null && job.jsonLines == null) {
-      throw usage("--lane is missing; `allot lanes` lists them");
     }
     if (task.cwd != null && (task.send != null || task.collect != null || task.inputFrom != null)) {
       throw usage(

@@ -240,6 +240,12 @@ final class TaskOptions {
   @Nullable Integer memoryMb;
 
   @Option(
+      names = "--survive-oom",
+      description =
+          "At its memory limit, kill only the process that the kernel picks. It still fails.")
+  @Nullable Boolean surviveOom;
+
+  @Option(
       names = "--no-suspend",
       description = "Never slow or suspend it. It then runs only within its lane's sure share.")
   boolean noSuspend;
@@ -256,6 +262,33 @@ final class TaskOptions {
       split = ",",
       description = "A label that its peer must have.")
   @Nullable List<String> needs;
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Run only on a machine of this name, as `allot peers` shows it.")
+  @Nullable List<String> hosts;
+
+  @Option(
+      names = "--exclude-host",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Run on no machine of this name.")
+  @Nullable List<String> excludeHosts;
+
+  @Option(
+      names = "--notify",
+      paramLabel = "TARGET",
+      description = "Tell this address of the job, by the pool's program for notices.")
+  @Nullable String notifyTo;
+
+  @Option(
+      names = "--notify-on",
+      paramLabel = "EVENT",
+      split = ",",
+      description = "When: started, failed or ended. Default: ended.")
+  @Nullable List<String> notifyOn;
 
   @Option(
       names = "--device",
@@ -325,6 +358,11 @@ final class TaskOptions {
         .slots(slots)
         .needs(needs == null ? null : needs.stream().map(String::strip).toList())
         .retries(retries)
+        .hosts(hosts)
+        .excludeHosts(excludeHosts)
+        .surviveOom(surviveOom)
+        .notifyTo(notifyTo)
+        .notifyOn(notifyOn)
         .atMostOnce(atMostOnce)
         .preemptible(preemptible)
         .job(job)

@@ -62,6 +62,7 @@ class StopVerdictTest {
         null,
         "disk",
         true,
-        restartedAtMs);
+        restartedAtMs,
+        null);
   }
 }

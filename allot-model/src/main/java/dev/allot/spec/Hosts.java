@@ -1,0 +1,27 @@
+package dev.allot.spec;
+
+import dev.allot.api.Since;
+import dev.allot.api.TaskRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The machines that a task names: those that it may run on, and those that it may not. */
+@Since(7)
+public record Hosts(@Nullable List<String> only, @Nullable List<String> except) {
+  static @Nullable Hosts of(TaskRequest task) {
+    return task.hosts() == null && task.excludeHosts() == null
+        ? null
+        : new Hosts(task.hosts(), task.excludeHosts());
+  }
+
+  public boolean allow(String host) {
+    return (only == null || only.contains(host)) && (except == null || !except.contains(host));
+  }
+
+  /** Digests are stored, so this text never changes. */
+  public String describe() {
+    return "a machine"
+        + (only == null ? "" : " named " + String.join(" or ", only))
+        + (except == null ? "" : " other than " + String.join(", ", except));
+  }
+}
