@@ -280,9 +280,12 @@ paths:
     get:
       operationId: jobs
       summary: How many of each job's tasks are in each state.
+      description: The newest jobs come on the first page, and each page is sorted by lane and name. Just after an upgrade from 0.8.0, pages go by name.
       parameters:
         - $ref: "#/components/parameters/lane"
         - $ref: "#/components/parameters/job"
+        - {name: state, in: query, description: "Only jobs in these states, with commas. A job that has just ended may take a moment to be listed under its new state.", schema: {type: string}}
+        - {name: limit, in: query, description: The most jobs on a page., schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - {name: paged, in: query, deprecated: true, description: "It has no effect, as every list comes in pages.", schema: {type: boolean, default: false}}
         - {name: after, in: query, description: The last page's `next`., schema: {type: string}}
       responses:

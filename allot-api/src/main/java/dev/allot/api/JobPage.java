@@ -4,8 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A part of a listing of jobs, which has all the lanes of each of its names. It may be short, or
- * empty, and still not be the last.
+ * A part of a listing of jobs. It may be short, or empty, and still not be the last.
  *
  * @param next the cursor from which to read on; null on the last page
  */

@@ -1,5 +1,6 @@
 package dev.allot.client;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -14,6 +15,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -39,6 +41,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -445,6 +448,31 @@ public final class AllotClient {
       after = page.next();
     } while (after != null);
     return jobs;
+  }
+
+  /** One page of jobs, of which the newest come on the first. {@code after} is null for that. */
+  public JobPage jobPage(JobQuery query, @Nullable String after) {
+    String states =
+        query.states().stream().map(AllotClient::word).sorted().collect(Collectors.joining(","));
+    Call call =
+        Call.get("/v1/jobs")
+            .with("lane", query.lane())
+            .with("state", states.isEmpty() ? null : states)
+            .with(
+                "limit",
+                query.limit() == JobQuery.MAX_LIMIT ? null : Integer.toString(query.limit()))
+            .with("after", after);
+    return failover.send(call).as(JobPage.class);
+  }
+
+  /** It reads each page when that is needed. */
+  public Stream<Job> allJobs(JobQuery query) {
+    return pages(after -> jobPage(query, after), JobPage::next).flatMap(page -> page.jobs().stream());
+  }
+
+  private static <P> Stream<P> pages(Function<@Nullable String, P> read, Function<P, @Nullable String> next) {
+    return Stream.iterate(Optional.of(read.apply(null)), Optional::isPresent, page -> page.map(next).map(read))
+        .map(Optional::orElseThrow);
   }
 
   public Job job(long id) {

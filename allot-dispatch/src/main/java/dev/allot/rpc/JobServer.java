@@ -9,6 +9,7 @@ import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobIndex;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
@@ -52,6 +53,11 @@ final class JobServer {
           case Request.ReadWaits read -> hasLanesOf(jobs, read.names());
           case Request.CountJobs count ->
               count.lanes().stream().allMatch(lane -> jobs.hasRecordOf(lane, count.job()));
+          case Request.ReadJobIndex read ->
+              read.query().lanes() == null
+                  ? jobs.hasAllRecords()
+                  : read.query().lanes().stream().allMatch(lane -> jobs.hasRecordOf(lane, null));
+          case Request.CountListed count -> hasLanesOf(jobs, count.jobs());
           default -> true;
         };
     if (!hasRecords && !jobs.lanesToImport().isEmpty() && !jobs.hasRoomToImport(false)) {
@@ -119,6 +125,13 @@ final class JobServer {
     } else {
       jobs.afterCommit(() -> reply.accept(new Response.Noted()));
     }
+  }
+
+  static void readIndex(Shard shard, Request.ReadJobIndex read, Consumer<Response> reply) {
+    JobIndex index = shard.jobs().home.records.index;
+    Runnable step =
+        () -> index.list(read.query(), part -> reply.accept(new Response.JobsIndexed(part)));
+    shard.scope().inBulk(read.asker(), () -> shard.guarded(step));
   }
 
   static Response close(ShardJobs jobs, Request.CloseJob close) {

@@ -14,6 +14,7 @@ import dev.allot.shard.model.LaneKey;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.model.NewTask;
 import dev.allot.shard.record.ChangeScope;
+import dev.allot.shard.record.JobIndex;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
@@ -65,6 +66,19 @@ public sealed interface Request {
 
   /** Answered with {@link Response.Jobs}. */
   record CountJobs(List<Integer> lanes, @Nullable String job, String from) implements Request {}
+
+  /**
+   * Answered with {@link Response.JobsIndexed}, by one that is the owner in this view or a later
+   * one.
+   *
+   * @param asker the lane whose bulk work it is
+   */
+  @Since(7)
+  record ReadJobIndex(long epoch, String asker, JobIndex.Query query) implements Request {}
+
+  /** Answered with {@link Response.Jobs}, by an owner that knows this version of the tree. */
+  @Since(7)
+  record CountListed(long laneVersion, String asker, List<JobRef> jobs) implements Request {}
 
   /**
    * Answered with {@link Response.Jobs} or {@link Response.Overtaken}.

@@ -23,6 +23,7 @@ import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.shard.queue.Unfinished;
 import dev.allot.shard.record.JobCounts;
+import dev.allot.shard.record.JobIndex;
 import dev.allot.shard.record.JobTrace;
 import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.Opening;
@@ -90,6 +91,9 @@ public sealed interface Response {
   record Charged(List<Charges.Row> rows) implements Response {}
 
   record Jobs(JobCounts.Counted counted) implements Response {}
+
+  @Since(7)
+  record JobsIndexed(JobIndex.Part part) implements Response {}
 
   /** In the order of the jobs. */
   record JobsOpened(List<Opening.Answer> jobs) implements Response {}

@@ -166,6 +166,8 @@ public final class RpcServer {
       case Request.ListTasks list -> list.epoch() <= router.view().epoch();
       case Request.ReadCharges read -> read.laneVersion() <= lanes.version();
       case Request.CountJobs count -> count.lanes().stream().allMatch(lane -> lane < known);
+      case Request.ReadJobIndex read -> read.epoch() <= router.view().epoch();
+      case Request.CountListed count -> count.laneVersion() <= lanes.version();
       case Request.CancelJob cancel -> cancel.lane() < known;
       case Request.CountUnfinished count ->
           count.closingAt() == null || count.closingAt() <= router.view().poolConfig().revision();
@@ -233,6 +235,10 @@ public final class RpcServer {
               counted -> reply.accept(new Response.Jobs(counted)));
       case Request.CancelJob cancel ->
           JobServer.cancel(shard, router.view().poolConfig().lanes(), cancel, reply);
+      case Request.ReadJobIndex read -> JobServer.readIndex(shard, read, reply);
+      case Request.CountListed count ->
+          jobs.counts.count(
+              count.jobs(), count.asker(), counted -> reply.accept(new Response.Jobs(counted)));
       case Request.OpenJobs open -> JobServer.open(jobs, open, reply);
       case Request.SettleJobs settle -> JobServer.settle(jobs, settle, reply);
       case Request.CloseJob close -> onceCommitted.accept(JobServer.close(jobs, close));

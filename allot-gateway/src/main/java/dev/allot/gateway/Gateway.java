@@ -11,6 +11,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -301,9 +302,9 @@ public final class Gateway {
     jobs.count(lane, job, Reply.of(counted -> forecasts.addTo(counted, reply::ok), reply::fail));
   }
 
-  public void jobPage(String lane, @Nullable String after, Reply<JobPage> reply) {
+  public void jobPage(JobQuery query, @Nullable String after, Reply<JobPage> reply) {
     jobs.page(
-        lane,
+        query,
         after,
         Reply.of(
             page -> forecasts.addTo(page.jobs(), all -> reply.ok(new JobPage(all, page.next()))),

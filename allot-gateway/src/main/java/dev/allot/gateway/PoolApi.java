@@ -9,6 +9,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -123,7 +124,7 @@ public interface PoolApi {
   void jobs(@Nullable String lane, String job, Reply<List<Job>> reply);
 
   /** The same of every job, however many there are. {@code after} is null for the first page. */
-  void jobPage(@Nullable String lane, @Nullable String after, Reply<JobPage> reply);
+  void jobPage(JobQuery query, @Nullable String after, Reply<JobPage> reply);
 
   /**
    * Cancels what is unfinished of a job, and answers with its counts; with none if it has no tasks.

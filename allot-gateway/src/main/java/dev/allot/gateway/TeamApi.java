@@ -14,6 +14,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -238,9 +239,9 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void jobPage(@Nullable String lane, @Nullable String after, Reply<JobPage> reply) {
-    if (allowed(lane, "lane", reply)) {
-      pool.jobPage(requireNonNullElse(lane, subtree), after, reply);
+  public void jobPage(JobQuery query, @Nullable String after, Reply<JobPage> reply) {
+    if (allowed(query.lane(), "lane", reply)) {
+      pool.jobPage(query.inLane(requireNonNullElse(query.lane(), subtree)), after, reply);
     }
   }
 

@@ -13,6 +13,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -224,8 +225,8 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void jobPage(@Nullable String lane, @Nullable String after, Reply<JobPage> reply) {
-    serve(reply, (gateway, once) -> gateway.jobPage(requireNonNullElse(lane, ""), after, once));
+  public void jobPage(JobQuery query, @Nullable String after, Reply<JobPage> reply) {
+    serve(reply, (gateway, once) -> gateway.jobPage(query, after, once));
   }
 
   @Override

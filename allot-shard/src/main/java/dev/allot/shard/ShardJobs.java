@@ -228,6 +228,11 @@ public final class ShardJobs {
             || (job != null && work != null && (!isHomeOf(lane, job) || work.isDoneWith(job))));
   }
 
+  public boolean hasAllRecords() {
+    return (restoreChecks.done() && mark.toImport().isEmpty())
+        || state.lanes.leavesWithin("").stream().allMatch(lane -> hasRecordOf(lane.id(), null));
+  }
+
   private boolean isHomeOf(int lane, String name) {
     JobRef job = JobRef.named(state.lanes.get(lane), name);
     return job.livesIn(state.lanes) && job.homeIn(state.lanes) == state.shard;

@@ -33,8 +33,12 @@ public abstract class Subcommand implements Callable<Integer> {
 
   /** Prints a value on one line, as the HTTP interface spells it. */
   protected final void printJson(Object value) throws IOException {
+    out().println(asJson(value));
+  }
+
+  protected static String asJson(Object value) throws IOException {
     // JSON escapes only some control characters, and reads the rest the same when they are.
-    out().println(Text.printable(JsonOutput.MAPPER.writeValueAsString(value)));
+    return Text.printable(JsonOutput.MAPPER.writeValueAsString(value));
   }
 
   protected final ParameterException usage(String message) {

@@ -29,21 +29,28 @@ public final class JobText {
   private JobText() {}
 
   public static void print(List<Job> jobs, PrintWriter out) {
-    var table =
-        new Table(
-            "JOB",
-            "LANE",
-            ">WAITING",
-            ">RUNNING",
-            ">SUCCEEDED",
-            ">FAILED",
-            ">CANCELLED",
-            ">LOST",
-            ">SLOWED",
-            ">SUSPENDED",
-            ">TIME LEFT",
-            ">ID",
-            "STATE");
+    print(jobs, table(), out);
+  }
+
+  public static Table table() {
+    return new Table(
+        "JOB",
+        "LANE",
+        ">WAITING",
+        ">RUNNING",
+        ">SUCCEEDED",
+        ">FAILED",
+        ">CANCELLED",
+        ">LOST",
+        ">SLOWED",
+        ">SUSPENDED",
+        ">TIME LEFT",
+        ">ID",
+        "STATE");
+  }
+
+  /** For one part of a long list. */
+  public static void print(List<Job> jobs, Table table, PrintWriter out) {
     for (Job job : jobs.stream().sorted(UNFINISHED_THEN_LATEST).toList()) {
       Stream<String> counts =
           Stream.of(Task.State.values()).map(state -> Text.count(count(job, state)));

@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.Outage;
 import dev.allot.api.Reply;
 import dev.allot.env.Loop;
@@ -24,6 +25,7 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.model.JobRange;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobCounts;
+import dev.allot.shard.record.JobIndex;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.task.TaskRules;
 import java.util.ArrayList;
@@ -38,6 +40,9 @@ public final class JobCalls {
 
   private static final int BYTES_PER_JOB = 300;
 
+  /** To ask every home costs about as much as to count this many jobs. */
+  private static final int JOBS_PER_LISTING = 200;
+
   private final Loop loop;
   private final Router router;
   private final RpcClient rpc;
@@ -45,6 +50,9 @@ public final class JobCalls {
   public final Homes homes;
   public final AuditStamps stamps;
   private final FairGate gate = new FairGate(256 << 20);
+
+  /** In jobs. A page asks its shards all at once, so few are made together. */
+  private final FairGate listings = new FairGate(8 * JobQuery.MAX_LIMIT);
 
   public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh, AuditStamps stamps) {
     this.stamps = stamps;
@@ -62,11 +70,78 @@ public final class JobCalls {
         lane, reply, leaves -> count(lane, leaves, job, "", reply.mapping(JobPage::jobs)));
   }
 
-  /** A page's cursor is the first name that it leaves out. */
-  public void page(String lane, @Nullable String after, Reply<JobPage> reply) {
+  public void page(JobQuery query, @Nullable String after, Reply<JobPage> reply) {
     TaskRules.checkName("after", after);
-    String from = requireNonNullElse(after, "");
-    fresh.withLatestLeaves(lane, reply, leaves -> count(lane, leaves, null, from, reply));
+    String lane = requireNonNullElse(query.lane(), "");
+    fresh.withLatestLeaves(
+        lane,
+        reply,
+        leaves -> {
+          JobIndex.Place place = JobLister.placeOf(after);
+          if (place == null || level() < 7) {
+            pageByName(query, leaves, requireNonNullElse(after, ""), reply);
+            return;
+          }
+          listings.pass(
+              lane,
+              query.limit() + leaves.size() + JOBS_PER_LISTING,
+              release -> list(query, leaves, place, release, reply));
+        });
+  }
+
+  private void list(
+      JobQuery query,
+      List<Lane> leaves,
+      JobIndex.Place after,
+      Runnable release,
+      Reply<JobPage> reply) {
+    Reply<JobPage> releasing =
+        Reply.of(
+            page -> {
+              reply.ok(page);
+              release.run();
+            },
+            error -> {
+              reply.fail(error);
+              release.run();
+            });
+    new JobLister(rpc, router.view(), query, leaves, releasing)
+        .list(
+            after,
+            () -> {
+              if (after.equals(JobIndex.Place.FIRST)) {
+                pageByName(query, leaves, "", releasing);
+              } else {
+                releasing.fail(
+                    new ApiError(
+                        ApiError.Code.UNAVAILABLE,
+                        "a shard that was restored is still indexing its jobs"));
+              }
+            });
+  }
+
+  /** Serves until the index is built. Its cursor is the first name that it leaves out. */
+  private void pageByName(JobQuery query, List<Lane> leaves, String from, Reply<JobPage> reply) {
+    count(
+        requireNonNullElse(query.lane(), ""),
+        leaves,
+        null,
+        from,
+        reply.mapping(page -> cut(page, query)));
+  }
+
+  /** It keeps all the lanes of its first name, even if those are too many. */
+  private static JobPage cut(JobPage page, JobQuery query) {
+    List<Job> wanted = page.jobs().stream().filter(job -> query.wants(job.state())).toList();
+    List<String> names = wanted.stream().map(Job::job).sorted(JobRange.ORDER).toList();
+    String until =
+        names.stream()
+            .skip(query.limit())
+            .filter(name -> !name.equals(names.getFirst()))
+            .findFirst()
+            .orElse(page.next());
+    JobRange kept = JobRange.ALL.before(until);
+    return new JobPage(wanted.stream().filter(job -> kept.contains(job.job())).toList(), until);
   }
 
   /** With {@code spare}, it is the job that has this among its spare ids. */

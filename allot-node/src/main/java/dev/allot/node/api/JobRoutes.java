@@ -6,6 +6,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
@@ -21,6 +22,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Reading, changing, closing, cancelling and rerunning jobs. */
 final class JobRoutes {
@@ -31,7 +33,7 @@ final class JobRoutes {
   static List<Route> routes() {
     return List.of(
         Route.get("/v1/jobs", Access.TEAM, JobRoutes::jobs)
-            .withQuery("lane", "job", "paged", "after"),
+            .withQuery("lane", "job", "state", "limit", "paged", "after"),
         Route.post("/v1/jobs/cancel", Access.TEAM, JobRoutes::cancel)
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/jobs/change", Access.TEAM, JobRoutes::change)
@@ -47,9 +49,17 @@ final class JobRoutes {
     String lane = request.query("lane");
     String job = request.query("job");
     String after = request.query("after");
+    Long limit = request.number("limit", 1, JobQuery.MAX_LIMIT);
+    var query =
+        new JobQuery(
+            lane,
+            ListingRoutes.statesIn(request, Job.State.class),
+            limit == null ? JobQuery.MAX_LIMIT : Math.toIntExact(limit));
+    Function<List<Job>, JobPage> wanted =
+        jobs -> new JobPage(jobs.stream().filter(each -> query.wants(each.state())).toList(), null);
     return job == null
-        ? list(request.pool(), (api, reply) -> api.jobPage(lane, after, reply))
-        : list(request.pool(), (api, reply) -> api.jobs(lane, job, asOnlyPage(reply)));
+        ? list(request.pool(), (api, reply) -> api.jobPage(query, after, reply))
+        : list(request.pool(), (api, reply) -> api.jobs(lane, job, reply.mapping(wanted)));
   }
 
   private static CompletableFuture<ApiResponse> job(ApiRequest request) {

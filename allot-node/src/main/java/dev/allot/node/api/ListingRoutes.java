@@ -59,12 +59,7 @@ final class ListingRoutes {
   }
 
   private CompletableFuture<ApiResponse> tasks(ApiRequest request) {
-    Set<Task.State> states = EnumSet.noneOf(Task.State.class);
-    Splitter.on(',')
-        .trimResults()
-        .omitEmptyStrings()
-        .split(requireNonNullElse(request.query("state"), ""))
-        .forEach(word -> states.add(oneOf("state", word, Task.State.values())));
+    Set<Task.State> states = statesIn(request, Task.State.class);
     var query =
         new TaskQuery(
             request.query("lane"),
@@ -153,6 +148,16 @@ final class ListingRoutes {
       throw ApiException.invalid(
           name + ": must be a date such as 2027-01-31, or a time ago such as 30d, not " + text);
     }
+  }
+
+  static <T extends Enum<T>> Set<T> statesIn(ApiRequest request, Class<T> type) {
+    Set<T> states = EnumSet.noneOf(type);
+    Splitter.on(',')
+        .trimResults()
+        .omitEmptyStrings()
+        .split(requireNonNullElse(request.query("state"), ""))
+        .forEach(word -> states.add(oneOf("state", word, type.getEnumConstants())));
+    return states;
   }
 
   private static <T extends Enum<T>> T oneOf(String name, String word, T[] values) {

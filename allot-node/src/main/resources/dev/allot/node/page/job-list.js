@@ -1,6 +1,6 @@
 // A table of jobs, with the running ones first, and then those that wait.
 
-import { query } from "./address.js";
+import { query, setting } from "./address.js";
 import { get } from "./api.js";
 import { splitBar } from "./charts.js";
 import { amount, duration, moment, sum } from "./format.js";
@@ -14,6 +14,9 @@ import {
   laneLink,
   link,
   matcher,
+  note,
+  rowLimit,
+  showMore,
   table,
 } from "./parts.js";
 
@@ -22,6 +25,8 @@ import {
 /** @import {Source, Sources} from "./sources.js" */
 
 const FIRST_ROWS = 25;
+const NEWEST = 100;
+const LARGEST_PAGE = 1000;
 const STATES = /** @type {const} */ ([
   "succeeded",
   "failed",
@@ -131,28 +136,40 @@ const columns = (readAtMs) => [
 ];
 
 /**
+ * The newest jobs, and as many of the unfinished ones, which may be older.
+ *
  * @param {Sources} sources
  * @param {{lane?: string, job?: string}} scope
- * @returns {Source<{jobs: Job[]}>}
+ * @returns {Source<{jobs: Job[], more: boolean}>}
  */
-export const readJobs = (sources, scope) =>
-  sources.read(`jobs?${query(scope)}`, {
-    everyMs: scope.job ? 2000 : 4000,
-    load: () => allPages(scope),
+export function readJobs(sources, scope, most = NEWEST) {
+  return sources.read(`jobs?${query(scope)}&${most}`, {
+    everyMs: scope.job ? 2000 : Math.max(4000, 4 * most),
+    load: async () => {
+      const { jobs, more } = await newest(scope, most);
+      const open = more ? await newest({ ...scope, state: "unfinished,incomplete" }, most) : null;
+      const ids = new Set(jobs.map(({ id }) => id));
+      return { jobs: [...jobs, ...(open?.jobs ?? []).filter(({ id }) => !ids.has(id))], more };
+    },
   });
+}
 
-/** @param {{lane?: string, job?: string}} scope */
-async function allPages(scope) {
-  /** @type {Job[][]} */
-  const pages = [];
+/**
+ * @param {{lane?: string, job?: string, state?: string}} scope
+ * @param {number} most
+ */
+async function newest(scope, most) {
+  const limit = String(Math.min(most, LARGEST_PAGE));
+  /** @type {Job[]} */
+  const jobs = [];
   let after;
   do {
     /** @type {{jobs: Job[], next?: string}} */
-    const page = await get(`jobs?${query({ ...scope, after })}`);
-    pages.push(page.jobs);
+    const page = await get(`jobs?${query({ ...scope, limit, after })}`);
+    jobs.push(...page.jobs);
     after = page.next;
-  } while (after !== undefined);
-  return { jobs: pages.flat() };
+  } while (after !== undefined && jobs.length < most);
+  return { jobs, more: after !== undefined };
 }
 
 /**
@@ -160,7 +177,8 @@ async function allPages(scope) {
  * @param {{lane?: string, job?: string}} scope
  */
 export function jobList(sources, scope) {
-  const source = readJobs(sources, scope);
+  const most = rowLimit("jobs-read", setting("filter") ? LARGEST_PAGE : NEWEST);
+  const source = readJobs(sources, scope, Math.max(most, rowLimit("job", FIRST_ROWS)));
   const matches = matcher("filter");
   const jobs = source.value?.jobs
     .filter(({ job, lane }) => matches(job) || matches(lane))
@@ -180,5 +198,10 @@ export function jobList(sources, scope) {
           none: source.value?.jobs.length ? "No job matches." : "There are no jobs.",
         })
       : absence(source),
+    source.value?.more &&
+      note(
+        showMore("jobs-read", most),
+        "Only the newest jobs and the newest unfinished ones are read. Find takes any job's name or id.",
+      ),
   );
 }

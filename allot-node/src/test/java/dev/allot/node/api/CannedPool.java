@@ -12,6 +12,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
@@ -364,8 +365,8 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void jobPage(String lane, String after, Reply<JobPage> reply) {
-    jobs(lane, null, reply.mapping(jobs -> new JobPage(jobs, after == null ? "k" : null)));
+  public void jobPage(JobQuery query, String after, Reply<JobPage> reply) {
+    jobs(query.lane(), null, reply.mapping(jobs -> new JobPage(jobs, after == null ? "k" : null)));
   }
 
   @Override

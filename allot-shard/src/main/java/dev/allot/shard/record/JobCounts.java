@@ -31,10 +31,11 @@ import org.jspecify.annotations.Nullable;
  * loop reads one page.
  */
 public final class JobCounts {
-  /** In one page of a shard's list of all jobs. */
-  public static final int MAX_JOBS_LISTED = 10_000;
+  /** In one page of a shard's list of all jobs by name. */
+  public static final int MAX_JOBS_LISTED = 1_000;
 
   private static final int RECORDS_PER_PAGE = 500;
+  private static final int JOBS_PER_STEP = 50;
 
   /** Looking at a lane costs about as much as reading this many records. */
   private static final int RECORDS_PER_LANE = 8;
@@ -85,6 +86,25 @@ public final class JobCounts {
     }
   }
 
+  /** Counts these very jobs, as bulk work of the asker's. */
+  public void count(List<JobRef> listed, String asker, Consumer<Counted> reply) {
+    countFrom(0, listed, new Count(List.of(), null, "", reply), asker);
+  }
+
+  private void countFrom(int first, List<JobRef> listed, Count count, String asker) {
+    int end = Math.min(listed.size(), first + JOBS_PER_STEP);
+    Runnable step =
+        () -> {
+          count.countAll(listed.subList(first, end));
+          if (end < listed.size()) {
+            countFrom(end, listed, count, asker);
+          } else {
+            count.answer();
+          }
+        };
+    loop.inBulk(asker, () -> batch.guarded(step));
+  }
+
   private void scheduleStep() {
     loop.afterMicros(0, () -> batch.guarded(this::step));
   }
@@ -132,9 +152,26 @@ public final class JobCounts {
       }
       boolean done = queues.done() && lanesOfRecords.isEmpty();
       if (done) {
-        batch.afterCommit(() -> reply.accept(result()));
+        answer();
       }
       return done;
+    }
+
+    void answer() {
+      batch.afterCommit(() -> reply.accept(result()));
+    }
+
+    void countAll(List<JobRef> listed) {
+      countQueues(listed.stream().flatMap(each -> jobs.countsOf(each).stream()).toList());
+      for (JobRef each : listed) {
+        RecordRow row =
+            each.livesIn(state.lanes) && each.homeIn(state.lanes) == state.shard
+                ? records.rowNamed(each)
+                : null;
+        if (row != null && row.ref().equals(each)) {
+          add(each.job(), named -> named.records.add(row));
+        }
+      }
     }
 
     private int countQueues(List<QueueRow> rows) {

@@ -51,7 +51,7 @@ public final class JobHome {
       Loop loop) {
     this.state = state;
     this.mail = mail;
-    records = new RecordStore(state, batch, mail, notices, shardCount, flush);
+    records = new RecordStore(state, batch, mail, notices, shardCount, flush, loop);
     waits = new WaitGraph(batch, records);
     checks = new GapChecks(state, batch, records, mail, loop);
     registry = new Registry(state, batch, records, waits, checks);
@@ -191,6 +191,7 @@ public final class JobHome {
     retentionMs = poolsRetentionMs;
     checks.tick();
     records.notices.tick();
+    records.index.enterOlder();
     // It goes by the shard's age, so that new owners neither repeat it nor put it off.
     long everyMs = Math.max(1, retentionMs / SWEEPS_PER_RETENTION);
     if (sweepFrom != null || state.ageMs / everyMs > sweptAtAgeMs / everyMs) {

@@ -116,6 +116,9 @@ public final class JobRecord {
   /** Null unless somebody is to be told of it. */
   @Nullable Subscription subscription;
 
+  /** Its place in the {@link JobIndex}; null until it is there. */
+  @Nullable Long createdAtMs;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -155,6 +158,7 @@ public final class JobRecord {
     spareIds = requireNonNullElse(row.spareIds(), 0);
     sealed = Boolean.TRUE.equals(row.sealed());
     subscription = row.subscription();
+    createdAtMs = row.createdAtMs();
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -193,7 +197,8 @@ public final class JobRecord {
         imagesOrNull(),
         spareIdsOrNull(),
         sealed ? true : null,
-        subscription);
+        subscription,
+        createdAtMs);
   }
 
   public @Nullable Integer spareIdsOrNull() {

@@ -45,7 +45,8 @@ public record RecordRow(
     @Since(6) @Nullable Map<String, String> images,
     @Since(6) @Nullable Integer spareIds,
     @Since(7) @Nullable Boolean sealed,
-    @Since(7) @Nullable Subscription subscription) {
+    @Since(7) @Nullable Subscription subscription,
+    @Since(7) @Nullable Long createdAtMs) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import dev.allot.api.Job;
 import dev.allot.api.Since;
 import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
 import dev.allot.env.Store;
 import dev.allot.shard.job.JobMail;
 import dev.allot.shard.model.DeclaredTask;
@@ -48,6 +49,7 @@ public final class RecordStore {
   /** The tasks of one of a record's gaps. */
   record GapRow(JobRef job, long request, List<DeclaredTask> tasks) {}
 
+  public final JobIndex index;
   private final ShardState state;
   private final ShardBatch batch;
   private final JobMail mail;
@@ -64,13 +66,15 @@ public final class RecordStore {
       JobMail mail,
       JobNotices notices,
       int shardCount,
-      Runnable flush) {
+      Runnable flush,
+      Loop loop) {
     this.notices = notices;
     this.state = state;
     this.batch = batch;
     this.mail = mail;
     this.shardCount = shardCount;
     this.flush = flush;
+    index = new JobIndex(state, batch, this, loop);
     Counter stored = batch.get(RowKeys.jobCounter(), Counter.class);
     next = stored == null ? 1 : stored.next();
     resetInEra = stored == null ? null : stored.resetInEra();
@@ -272,9 +276,12 @@ public final class RecordStore {
     record.parts.toShelve.forEach(
         part -> batch.put(RowKeys.closedPart(record.ref, part), new ClosedPart(part)));
     notices.follow(record);
-    RecordRow row = record.row();
-    if (!row.equals(record.stored)) {
-      batch.put(RowKeys.jobRecord(record.ref.lane(), record.ref.job()), row);
+    if (!record.row().equals(record.stored)) {
+      byte[] key = RowKeys.jobRecord(record.ref.lane(), record.ref.job());
+      byte[] present = batch.read(key);
+      // One record may be saved twice, so what it was read as may be out of date.
+      index.save(decode(present), record);
+      batch.replace(key, present, record.row());
     }
     boolean itemsKnown = record.followedByItem && record.becameWhole();
     boolean caughtUp =
@@ -289,6 +296,10 @@ public final class RecordStore {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
     }
     return moved || (record.origin != null && record.becameWhole());
+  }
+
+  private static @Nullable JobRecord decode(byte @Nullable [] row) {
+    return row == null ? null : new JobRecord(Codec.PLAIN.decode(row, RecordRow.class));
   }
 
   /** Whether its damage may be from a shard that has gone back in time. */
@@ -379,7 +390,9 @@ public final class RecordStore {
       }
     }
     dropGaps(record);
-    batch.delete(RowKeys.jobRecord(record.ref.lane(), record.ref.job()));
+    byte[] key = RowKeys.jobRecord(record.ref.lane(), record.ref.job());
+    index.delete(decode(batch.read(key)));
+    batch.delete(key);
     batch.delete(RowKeys.jobId(record.id));
     // A control is also on shards that have no task of the job.
     IntStream.range(0, shardCount)

@@ -39,7 +39,9 @@ public final class RowKeys {
   private static final byte EXPECTED = 'X';
   private static final byte BEGIN_TIME = 'b';
   private static final byte PARKED_COUNTS = 'c';
+  private static final byte JOB_INDEX_MARK = 'g';
   private static final byte CONTROL = 'h';
+  private static final byte JOB_INDEX = 'i';
 
   private static final byte PARKED_OF_JOB = 'j';
   private static final byte KEPT_RESULTS = 'k';
@@ -214,6 +216,23 @@ public final class RowKeys {
 
   public static byte[] jobId(long id) {
     return numbered(JOB_ID, id);
+  }
+
+  @Since(7)
+  public static byte[] jobIndexMark() {
+    return new byte[] {JOB_INDEX_MARK};
+  }
+
+  /** Newer jobs sort first. */
+  @Since(7)
+  public static byte[] jobIndex(int lane, int section, long createdAtMs, long id) {
+    return ByteBuffer.allocate(2 + Integer.BYTES + 2 * Long.BYTES)
+        .put(JOB_INDEX)
+        .putInt(lane)
+        .put((byte) section)
+        .putLong(~createdAtMs)
+        .putLong(~id)
+        .array();
   }
 
   /** Gaps that are not at rest sort first, so that a new owner can find them. */

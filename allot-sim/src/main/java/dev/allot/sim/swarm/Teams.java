@@ -6,6 +6,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -158,7 +159,7 @@ final class Teams {
         (api, reply) -> api.usage(600_000, steps, reply), _ -> {}, Teams::expectUnavailable);
     call(PoolApi::waits, _ -> {}, Teams::expectUnavailable);
     this.<JobPage>call(
-        (api, reply) -> api.jobPage(null, null, reply), _ -> {}, Teams::expectUnavailable);
+        (api, reply) -> api.jobPage(JobQuery.ALL, null, reply), _ -> {}, Teams::expectUnavailable);
   }
 
   void followUp(TaskStory story) {

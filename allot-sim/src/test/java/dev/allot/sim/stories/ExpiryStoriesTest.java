@@ -143,11 +143,11 @@ class ExpiryStoriesTest {
     stage.submit(
         IntStream.range(0, 3_000).mapToObj(i -> Stage.inJob("a", "job" + i % 100)).toList());
     stage.world.runForMs(60_000);
-    assertThat(kindsOfRows()).contains('K', 'Q', 'R', 'T', 'U');
+    assertThat(kindsOfRows()).contains('K', 'Q', 'R', 'T', 'U', 'i');
 
     stage.age(KEPT.plus(MARGIN));
 
-    assertThat(kindsOfRows()).containsOnly('B', 'C', 'J', 'N', 'O', 'S');
+    assertThat(kindsOfRows()).containsOnly('B', 'C', 'J', 'N', 'O', 'S', 'g');
     assertThat(stage.jobs(null)).isEmpty();
     Charges kept =
         stage.call((api, reply) -> api.charges(null, Charges.By.LANE, 0, Long.MAX_VALUE, reply));

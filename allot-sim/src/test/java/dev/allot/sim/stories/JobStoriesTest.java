@@ -146,13 +146,14 @@ class JobStoriesTest {
     wide.world.runForMs(1_000);
 
     List<JobPage> pages = wide.jobPages();
-    assertThat(pages.size()).isEqualTo(2);
+    assertThat(pages.size()).isEqualTo(16);
     assertThat(pages.stream().flatMap(page -> page.jobs().stream()))
         .hasSize(16_000)
         .allMatch(job -> job.succeeded() == 2 && job.state() == Job.State.SUCCEEDED);
   }
 
   @Test
+  @AtLevel6
   void aRerunOnAnotherPageMendsItsJob() {
     String first =
         stage.submit(1, Stage.inJob("a", "job").toBuilder().sleepMs(1_000L).build()).getFirst();

@@ -10,6 +10,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
@@ -241,10 +242,14 @@ final class Stage implements Observer {
   }
 
   List<JobPage> jobPages() {
+    return jobPages(JobQuery.ALL);
+  }
+
+  List<JobPage> jobPages(JobQuery query) {
     List<JobPage> pages = new ArrayList<>();
     do {
       String after = pages.isEmpty() ? null : pages.getLast().next();
-      pages.add(call((api, reply) -> api.jobPage(null, after, reply)));
+      pages.add(call((api, reply) -> api.jobPage(query, after, reply)));
     } while (pages.getLast().next() != null);
     return pages;
   }

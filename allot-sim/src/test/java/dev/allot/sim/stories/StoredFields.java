@@ -53,6 +53,8 @@ final class StoredFields {
           Map.entry("57", "shard.record.WaitGraph$Edge"),
           Map.entry("62", "shard.job.BeginTimes$Entry"),
           Map.entry("68", "shard.model.JobControl"),
+          Map.entry("69", "shard.record.JobIndex$Entry"),
+          Map.entry("67", "shard.record.JobIndex$Mark"),
           Map.entry("63", "shard.queue.ParkedCounts$Row"),
           Map.entry("6a", "shard.state.Parking$Entry"),
           Map.entry("6c", "shard.state.Parking$Entry"),

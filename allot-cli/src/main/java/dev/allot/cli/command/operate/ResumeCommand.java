@@ -3,6 +3,7 @@ package dev.allot.cli.command.operate;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.JobQuery;
 import dev.allot.api.Pause;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Resume;
@@ -15,6 +16,7 @@ import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,11 +62,10 @@ public final class ResumeCommand extends Subcommand {
     }
     pause.setbacks().forEach(setback -> out().println(setback.describe()));
     PoolStatus status = client.status();
-    List<Job> jobs = showJobs(client);
+    long highestId = showJobs(client);
     showLanes(status);
     showTokens(pause);
     out().flush();
-    long highestId = jobs.stream().mapToLong(Job::id).max().orElse(0);
     if (firstJobId != null && firstJobId <= highestId) {
       throw usage("--first-job-id must be above " + highestId + ", which a job has");
     }
@@ -79,29 +80,33 @@ public final class ResumeCommand extends Subcommand {
     return OK;
   }
 
-  /** A shard that stays out of reach must not keep the others from going on. */
-  private List<Job> showJobs(AllotClient client) {
-    List<Job> jobs;
+  /**
+   * A shard that stays out of reach must not keep the others from going on. Gives the highest id.
+   */
+  private long showJobs(AllotClient client) {
+    var ids = new LongSummaryStatistics();
+    List<Job> open;
     try {
-      jobs = client.jobs(null, null);
+      open =
+          client
+              .allJobs(JobQuery.ALL)
+              .peek(job -> ids.accept(job.id()))
+              .filter(job -> !job.state().ended() || job.state() == Job.State.UNKNOWN)
+              .toList();
     } catch (ApiException e) {
       if (e.error().code() != ApiError.Code.UNAVAILABLE) {
         throw e;
       }
       heading("The jobs cannot be listed: " + Text.printable(e.error().message()));
-      return List.of();
+      return 0;
     }
-    List<Job> open =
-        jobs.stream()
-            .filter(job -> !job.state().ended() || job.state() == Job.State.UNKNOWN)
-            .toList();
     if (open.isEmpty()) {
       heading("No job is unfinished.");
     } else {
       heading("These jobs will go on, though they may have run or been cancelled since:");
       JobText.print(open, out());
     }
-    return jobs;
+    return Math.max(0, ids.getMax());
   }
 
   private void showLanes(PoolStatus status) {

@@ -12,17 +12,14 @@ import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "job",
     description = "List, read, wait for, watch, hold, cancel, close and rerun jobs.",
     subcommands = {
-      JobCommand.Listing.class,
+      JobListCommand.class,
       JobTasksCommand.class,
       JobLogsCommand.class,
       JobGetCommand.class,
@@ -40,30 +37,6 @@ public final class JobCommand extends Subcommand {
   public Integer call() {
     throw usage(
         "say what to do: list, tasks, logs, get, wait, watch, hold, release, set, cancel, close or rerun");
-  }
-
-  @Command(
-      name = "list",
-      description = "Count each job's tasks by state, and say how long it will likely take.")
-  static final class Listing extends ReportCommand<List<Job>> {
-    @Parameters(paramLabel = "NAME", arity = "0..1", description = "Only this job.")
-    @Nullable String name;
-
-    @Option(
-        names = "--lane",
-        paramLabel = "LANE",
-        description = "Only this lane and those under it.")
-    @Nullable String lane;
-
-    @Override
-    public List<Job> fetch(AllotClient client) {
-      return name == null ? client.jobs(lane, null) : JobWatcher.find(client, lane, name);
-    }
-
-    @Override
-    public void print(List<Job> jobs, AllotClient client) {
-      JobText.print(jobs, out());
-    }
   }
 
   @Command(name = "wait", description = "Wait for a job to end. Fails unless every task succeeded.")

@@ -1,0 +1,140 @@
+package dev.allot.sim.stories;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Job;
+import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
+import dev.allot.codec.Codec;
+import dev.allot.env.Release;
+import dev.allot.env.Room;
+import dev.allot.gateway.PoolApi;
+import dev.allot.shard.record.JobIndex;
+import dev.allot.testkit.Machine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Lists of jobs come from an index, in pages. */
+class JobListStoriesTest {
+  private static final JobQuery OPEN =
+      JobQuery.ALL.inStates(Set.of(Job.State.UNFINISHED, Job.State.INCOMPLETE));
+
+  private final Stage stage =
+      new Stage(8, Map.of("a", Stage.lane(1), "b", Stage.lane(1)), Stage.peers(3, 64));
+
+  @Test
+  void pagesAreFullAndGoFromTheNewestJobsToTheOldest() {
+    for (int round = 0; round < 5; round++) {
+      send(round % 2 == 0 ? "a" : "b", "round" + round + "-", 30, 1);
+    }
+
+    List<JobPage> pages = stage.jobPages(JobQuery.ALL.withLimit(30));
+    assertThat(pages).hasSize(5);
+    for (int page = 0; page < 5; page++) {
+      String prefix = "round" + (4 - page);
+      assertThat(pages.get(page).jobs())
+          .hasSize(30)
+          .allMatch(job -> job.job().startsWith(prefix) && job.succeeded() == 1);
+    }
+    assertThat(names(JobQuery.ALL.inLane("b").withLimit(7))).hasSize(60).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFewOldJobsOfAStateFillTheFirstPage() {
+    send("a", "long", 3, 600_000);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "long0", reply));
+    stage.submit(List.of(Stage.inJob("b", "half").toBuilder().jobSize(2).build()));
+    send("a", "short", 300, 1);
+
+    assertThat(stage.jobPages(OPEN.withLimit(3))).hasSize(1);
+    assertThat(names(OPEN)).containsExactly("long1", "long2", "half");
+    assertThat(names(JobQuery.ALL.inStates(Set.of(Job.State.INCOMPLETE)))).containsExactly("half");
+    assertThat(names(JobQuery.ALL.inStates(Set.of(Job.State.FAILED)))).containsExactly("long0");
+
+    stage.rerun("a", "long0");
+    assertThat(names(OPEN.inLane("a"))).containsExactly("long0", "long0.rerun-1", "long1", "long2");
+    assertThat(names(JobQuery.ALL.inStates(Set.of(Job.State.FAILED)))).isEmpty();
+  }
+
+  @Test
+  void aJobThatEndsOrIsExtendedDuringAListingComesOnce() {
+    send("a", "done", 20, 1);
+    send("a", "busy", 20, 8_000);
+
+    List<String> listed = new ArrayList<>();
+    String next = null;
+    do {
+      String after = next;
+      JobPage page =
+          stage.call((api, reply) -> api.jobPage(JobQuery.ALL.withLimit(4), after, reply));
+      page.jobs().forEach(job -> listed.add(job.job()));
+      next = page.next();
+      send("a", "done", 20, 8_000);
+    } while (next != null);
+
+    assertThat(listed).hasSize(40).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @AtLevel6
+  void theJobsOfLevel6AreListedWhileTheirIndexIsBuiltAndAfterwards() {
+    send("a", "old", 2_000, 1);
+    send("b", "long", 5, 600_000);
+    assertThat(names(OPEN.withLimit(2))).hasSize(5);
+    assertThat(stage.jobPages(JobQuery.ALL.withLimit(500)))
+        .allMatch(page -> page.jobs().size() <= 500);
+
+    stage.pool.hosts().forEach(host -> host.install(() -> Release.OWN));
+    restartAll();
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
+    stage.world.runForMs(3_000);
+    stage.call(PoolApi::finishUpgrade);
+    stage.world.runForMs(3_000);
+    assertThat(stage.jobPages().getFirst().next())
+        .as("by name, for lack of room")
+        .startsWith("old");
+    assertThat(names(JobQuery.ALL)).hasSize(2_005).doesNotHaveDuplicates();
+
+    List<Boolean> entered = new ArrayList<>();
+    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
+    ScopedValue.where(Codec.WATCHER, value -> entered.add(value instanceof JobIndex.Entry))
+        .run(
+            () ->
+                assertThat(
+                        stage.world.runUntil(
+                            () -> Collections.frequency(entered, true) > 1_500, 10_000))
+                    .isTrue());
+    restartAll();
+
+    assertThat(stage.jobPages().getFirst().next()).startsWith("before~");
+    assertThat(names(JobQuery.ALL)).hasSize(2_005).doesNotHaveDuplicates();
+    assertThat(stage.jobPages(OPEN.withLimit(5))).hasSize(1);
+    assertThat(names(OPEN)).hasSize(5);
+  }
+
+  private void restartAll() {
+    stage.world.machines().forEach(Machine::crash);
+    stage.pool.hosts().forEach(stage.pool::start);
+    stage.world.runForMs(30_000);
+  }
+
+  private void send(String lane, String prefix, int jobs, long sleepMs) {
+    stage.submit(
+        IntStream.range(0, jobs)
+            .mapToObj(i -> Stage.inJob(lane, prefix + i).toBuilder().sleepMs(sleepMs).build())
+            .toList());
+    stage.world.runForMs(2_000);
+  }
+
+  private List<String> names(JobQuery query) {
+    return stage.jobPages(query).stream()
+        .flatMap(page -> page.jobs().stream())
+        .map(Job::job)
+        .toList();
+  }
+}
