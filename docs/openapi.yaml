@@ -34,6 +34,10 @@ paths:
           in: query
           description: Leaves out the tasks that finished before this time.
           schema: {type: integer}
+        - name: fold
+          in: query
+          description: Lets one task stand for other waiting items of its job. The page's `folded` names them.
+          schema: {type: boolean, default: false}
         - name: host
           in: query
           description: Only tasks that run on this machine, or got their result from it.
@@ -77,6 +81,9 @@ paths:
                   type: array
                   maxItems: 100000
                   items: {$ref: "#/components/schemas/OpenPart"}
+                array:
+                  type: string
+                  description: "Up to 10,000 indexes under 1,000,000, such as `1,5-99:2`. The request's one task then stands for an element for each, and gets one outcome for them all."
       responses:
         "200":
           description: Every task is accepted or a duplicate.
@@ -1577,6 +1584,7 @@ components:
         tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
         next: {type: string, description: "Missing on the last page. Any other page may be short, or empty."}
         unreachable_shards: {type: array, items: {type: integer}, description: Shards that did not answer. The listing lacks their tasks.}
+        folded: {type: object, additionalProperties: {type: string}, description: "By a task's id, the items that it stands for, such as `3,5-99`. They wait, and have its job, tags and submitter."}
     Result:
       type: object
       required: [output, attempt, finished_at_ms, charged_ms]

@@ -117,7 +117,7 @@ class Habits(SlurmTestCase):
         (self.work / "s").write_text("#!/bin/sh\n" + "# a line\n" * 2000 + "sleep 300")
         for name, end in ("killed", "kill $!"), ("cancelled", "scancel -n cancelled"):
             left = self.ok(f"""
-                sbatch -Q -J {name} -a 1-2000 -o /dev/null s >&2 &
+                sbatch -Q -J {name} -a 1-200000 -o /dev/null s >&2 &
                 timeout 90 bash -c 'until allot job list | grep -q "{name}[.]"; do :; done'
                 {end} || :
                 wait
@@ -132,9 +132,11 @@ class Habits(SlurmTestCase):
         self.assertRegex(said, r"^Submitted batch job \d+\n$")
         self.assertEqual(self.ok("cat out"), f"-Xms512m\n{self.work}/lib/server\n")
 
-    def test_an_array_that_does_not_fit_in_memory_is_told_so(self) -> None:
-        said = self.fails("sbatch --test-only -a 0-999999 --wrap true")
-        self.assertIn("send it as several", said)
+    def test_a_large_array_is_one_line_that_leaves_out_what_was_cancelled(self) -> None:
+        job = self.ok("sbatch --parsable -H -J large -a 1-12000,999999 --wrap true").strip()
+        self.ok(f"scancel {job}_[1,7]")
+        self.assertEqual(self.ok("squeue -h -o %i -n large"), f"{job}_[2-6,8-12000,999999]\n")
+        self.assertEqual(self.ok("scancel -n large; squeue -h -n large"), "")
 
     def test_a_job_has_the_limit_on_files_that_java_raises_for_itself(self) -> None:
         self.ok("ulimit -Sn 500; sbatch -QW -o out --wrap 'ulimit -Sn'")

@@ -213,19 +213,26 @@ public record Task(
   }
 
   public Task withRequest(@Nullable TaskRequest shown) {
-    return with(shown, cause, null);
+    return withRequest(shown, tags);
+  }
+
+  public Task withRequest(@Nullable TaskRequest shown, @Nullable Map<String, String> otherTags) {
+    return with(shown, cause, null, otherTags);
   }
 
   public Task withCause(Explanation.Cause why) {
-    return with(request, why, null);
+    return with(request, why, null, tags);
   }
 
   public Task withUse(Use use) {
-    return with(request, cause, use);
+    return with(request, cause, use, tags);
   }
 
   private Task with(
-      @Nullable TaskRequest shown, Explanation.@Nullable Cause why, @Nullable Use use) {
+      @Nullable TaskRequest shown,
+      Explanation.@Nullable Cause why,
+      @Nullable Use use,
+      @Nullable Map<String, String> otherTags) {
     return new Task(
         id,
         key,
@@ -249,7 +256,7 @@ public record Task(
         why,
         position,
         jobId,
-        tags,
+        otherTags,
         send,
         inputFrom,
         use == null ? cpuMs : Long.valueOf(use.cpuMs()),

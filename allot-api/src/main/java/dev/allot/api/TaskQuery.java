@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param key at most one task of each lane has it
  * @param tag as {@code NAME=VALUE}
  * @param finishedSinceMs leaves out the tasks that finished before this time
+ * @param fold whether one task may stand for a job's other waiting items; see {@link TaskPage}
  */
 public record TaskQuery(
     @Nullable String lane,
@@ -19,38 +20,48 @@ public record TaskQuery(
     @Nullable String host,
     @Nullable String key,
     @Nullable String tag,
-    long finishedSinceMs) {
+    long finishedSinceMs,
+    @Since(7) @Nullable Boolean fold) {
   public static final int DEFAULT_LIMIT = 100;
   public static final int MAX_LIMIT = 1_000;
 
-  public static final TaskQuery ALL = new TaskQuery(null, null, Set.of(), null, null, null, 0);
+  public static final TaskQuery ALL =
+      new TaskQuery(null, null, Set.of(), null, null, null, 0, null);
 
   public TaskQuery inLane(@Nullable String path) {
-    return new TaskQuery(path, job, states, host, key, tag, finishedSinceMs);
+    return new TaskQuery(path, job, states, host, key, tag, finishedSinceMs, fold);
   }
 
   public TaskQuery ofJob(@Nullable String name) {
-    return new TaskQuery(lane, name, states, host, key, tag, finishedSinceMs);
+    return new TaskQuery(lane, name, states, host, key, tag, finishedSinceMs, fold);
   }
 
   public TaskQuery inStates(Set<Task.State> wanted) {
-    return new TaskQuery(lane, job, wanted, host, key, tag, finishedSinceMs);
+    return new TaskQuery(lane, job, wanted, host, key, tag, finishedSinceMs, fold);
   }
 
   public TaskQuery onHost(@Nullable String name) {
-    return new TaskQuery(lane, job, states, name, key, tag, finishedSinceMs);
+    return new TaskQuery(lane, job, states, name, key, tag, finishedSinceMs, fold);
   }
 
   public TaskQuery withKey(@Nullable String wanted) {
-    return new TaskQuery(lane, job, states, host, wanted, tag, finishedSinceMs);
+    return new TaskQuery(lane, job, states, host, wanted, tag, finishedSinceMs, fold);
   }
 
   public TaskQuery withTag(String name, String value) {
-    return new TaskQuery(lane, job, states, host, key, name + "=" + value, finishedSinceMs);
+    return new TaskQuery(lane, job, states, host, key, name + "=" + value, finishedSinceMs, fold);
   }
 
   public TaskQuery finishedSince(long atMs) {
-    return new TaskQuery(lane, job, states, host, key, tag, atMs);
+    return new TaskQuery(lane, job, states, host, key, tag, atMs, fold);
+  }
+
+  public TaskQuery folding(boolean on) {
+    return new TaskQuery(lane, job, states, host, key, tag, finishedSinceMs, on ? true : null);
+  }
+
+  public boolean folds() {
+    return Boolean.TRUE.equals(fold);
   }
 
   public boolean wantsTagsOf(Task task) {

@@ -1,10 +1,11 @@
 package dev.allot.client;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.ArrayIndexes;
 import dev.allot.api.AuditPage;
 import dev.allot.api.AuditQuery;
 import dev.allot.api.Charges;
@@ -19,6 +20,7 @@ import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Peers;
@@ -41,11 +43,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,6 +66,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Where a call takes a task's id, a key that has a colon will do, such as {@code JOB:ITEM}.
  */
 public final class AllotClient {
+  /** The pool has some of a larger array before the rest is sent. */
+  public static final int ELEMENTS_PER_REQUEST = SubmissionBatch.MAX_TASKS;
 
   private static final Duration LONG_POLL = Duration.ofSeconds(5);
 
@@ -156,15 +161,34 @@ public final class AllotClient {
     }
   }
 
-  /** Whether {@link #submit(List)} would store some of these before it has sent the others. */
-  public static boolean takeSeveralRequests(List<TaskRequest> tasks) {
-    // To encode a long list takes seconds, and its start is enough to tell.
-    for (int some = 16; some < tasks.size(); some *= 4) {
-      if (SubmissionBatch.split(tasks.subList(0, some)).size() > 1) {
-        return true;
+  /**
+   * Sends an array of any size, as {@link TaskBatch#array} describes it, and answers as for one
+   * task. That must have a job and a key, and the indexes must be in order. It is safe to repeat.
+   */
+  public Submission submitArray(TaskRequest task, List<Long> indexes) {
+    String part = "array/" + UUID.randomUUID();
+    Submission first = null;
+    for (int from = 0; from < indexes.size(); from += ELEMENTS_PER_REQUEST) {
+      int to = Math.min(indexes.size(), from + ELEMENTS_PER_REQUEST);
+      long left = (long) indexes.size() - to;
+      List<OpenPart> parts =
+          from == 0 && left == 0
+              ? null
+              : List.of(
+                  new OpenPart(task.lane(), requireNonNull(task.job()), part, left, left == 0));
+      Submission answer =
+          submit(
+                  new TaskBatch(
+                      List.of(task), parts, ArrayIndexes.format(indexes.subList(from, to))))
+              .getFirst();
+      if (answer.error() != null) {
+        return first != null && answer.status() == Submission.Status.REFUSED
+            ? new Submission(null, answer.key(), Submission.Status.UNKNOWN, answer.error())
+            : answer;
       }
+      first = requireNonNullElse(first, answer);
     }
-    return tasks.size() > 1 && SubmissionBatch.split(tasks).size() > 1;
+    return requireNonNull(first, "an array has at least one index");
   }
 
   /**
@@ -186,8 +210,7 @@ public final class AllotClient {
         return List.of();
       };
     }
-    return SubmissionBatch.of(request.tasks())
-        .prepare(failover, request.partsOrDefault(), owedKeys);
+    return SubmissionBatch.of(request).prepare(failover, request.partsOrDefault(), owedKeys);
   }
 
   public Submission submit(TaskRequest task) {
@@ -387,6 +410,7 @@ public final class AllotClient {
             .with("tag", query.tag())
             .with(
                 "finished_since_ms", query.finishedSinceMs() == 0 ? null : query.finishedSinceMs())
+            .with("fold", query.fold())
             .with("after", after)
             .with("limit", limit);
     return failover.send(call);
@@ -405,6 +429,11 @@ public final class AllotClient {
   /** As {@link #tasks(TaskQuery)}, but it waits for a shard until patience ends. */
   public Stream<Task> allTasks(TaskQuery query) {
     return StreamSupport.stream(new TaskPages(after -> wholePage(query, after)), false);
+  }
+
+  /** As {@link #allTasks}, by pages, which say what a query that folds has folded. */
+  public Stream<TaskPage> allPages(TaskQuery query) {
+    return pages(after -> wholePage(query, after).as(TaskPage.class), TaskPage::next);
   }
 
   private PeerReply wholePage(TaskQuery query, @Nullable String after) {
@@ -467,11 +496,14 @@ public final class AllotClient {
 
   /** It reads each page when that is needed. */
   public Stream<Job> allJobs(JobQuery query) {
-    return pages(after -> jobPage(query, after), JobPage::next).flatMap(page -> page.jobs().stream());
+    return pages(after -> jobPage(query, after), JobPage::next)
+        .flatMap(page -> page.jobs().stream());
   }
 
-  private static <P> Stream<P> pages(Function<@Nullable String, P> read, Function<P, @Nullable String> next) {
-    return Stream.iterate(Optional.of(read.apply(null)), Optional::isPresent, page -> page.map(next).map(read))
+  private static <P> Stream<P> pages(
+      Function<@Nullable String, P> read, Function<P, @Nullable String> next) {
+    return Stream.iterate(
+            Optional.of(read.apply(null)), Optional::isPresent, page -> page.map(next).map(read))
         .map(Optional::orElseThrow);
   }
 

@@ -32,7 +32,7 @@ final class SubmissionBatch {
   /** Such a key may be drawn again, in a form that names the first. */
   static final String MADE_UP = "auto-";
 
-  private static final int MAX_TASKS = 10_000;
+  static final int MAX_TASKS = 10_000;
 
   /** Far below a peer's limit on a request, so that one batch never holds a peer up for long. */
   private static final int MAX_BYTES = 1 << 20;
@@ -59,6 +59,9 @@ final class SubmissionBatch {
 
   private boolean followsAnother;
 
+  /** See {@link TaskBatch#array}. */
+  private @Nullable String array;
+
   private SubmissionBatch(
       List<TaskRequest> callersList, List<Integer> places, List<TaskRequest> tasks) {
     this.places = places;
@@ -68,9 +71,15 @@ final class SubmissionBatch {
     tasks.forEach(task -> outcomes.add(withoutId(task, Submission.Status.REFUSED, unsent)));
   }
 
-  static SubmissionBatch of(List<TaskRequest> given) {
-    return new SubmissionBatch(
-        List.copyOf(given), inOrder(given), given.stream().map(SubmissionBatch::keyed).toList());
+  static SubmissionBatch of(TaskBatch request) {
+    List<TaskRequest> given = request.tasks();
+    var batch =
+        new SubmissionBatch(
+            List.copyOf(given),
+            inOrder(given),
+            given.stream().map(SubmissionBatch::keyed).toList());
+    batch.array = request.array();
+    return batch;
   }
 
   private static List<Integer> inOrder(List<TaskRequest> tasks) {
@@ -219,7 +228,8 @@ final class SubmissionBatch {
 
   private Call encode(List<Integer> open, List<OpenPart> parts) {
     var request =
-        new TaskBatch(open.stream().map(tasks::get).toList(), parts.isEmpty() ? null : parts);
+        new TaskBatch(
+            open.stream().map(tasks::get).toList(), parts.isEmpty() ? null : parts, array);
     return Call.idempotentPost("/v1/tasks", new Call.Encoded(json(request)));
   }
 

@@ -141,6 +141,31 @@ public record ProcessSpec(
     return with(variables, files, image);
   }
 
+  /** With the fields that a {@link CommonPart} may hold. */
+  ProcessSpec withText(
+      @Nullable List<String> otherCommand,
+      @Nullable String otherScript,
+      @Nullable Map<String, String> variables,
+      @Nullable String otherStdin,
+      @Nullable String otherBase64) {
+    return new ProcessSpec(
+        otherCommand,
+        otherScript,
+        sleepMs,
+        variables,
+        cwd,
+        otherStdin,
+        otherBase64,
+        stdout,
+        stderr,
+        append,
+        followed,
+        killLeftovers,
+        forkServer,
+        files,
+        image);
+  }
+
   private ProcessSpec with(
       @Nullable Map<String, String> variables,
       @Nullable FileSpec otherFiles,

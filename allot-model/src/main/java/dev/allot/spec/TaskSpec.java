@@ -77,7 +77,7 @@ public record TaskSpec(
             lane, key, sender, process.withVariables(changed), resources, policy, job, tags);
   }
 
-  TaskSpec with(ProcessSpec otherProcess, Map<String, String> otherTags) {
+  TaskSpec with(ProcessSpec otherProcess, @Nullable Map<String, String> otherTags) {
     return new TaskSpec(lane, key, sender, otherProcess, resources, policy, job, otherTags);
   }
 

@@ -470,6 +470,7 @@ public final class Shard {
     List<Task> finished = results.seal();
     jobs.seal();
     parking.seal();
+    state.cache.parts.seal();
     if (state.hasChanges()) {
       history.seal(loop.wallMs());
     }

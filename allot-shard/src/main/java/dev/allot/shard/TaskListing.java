@@ -18,6 +18,7 @@ import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.ResultBlock;
 import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.queue.WaitingItems;
 import dev.allot.shard.result.Bookmark;
 import dev.allot.shard.result.ListedPart;
 import dev.allot.shard.result.Results;
@@ -27,6 +28,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskRef;
+import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +51,7 @@ public final class TaskListing {
   private static final int WORK_PER_CAUSE = 2 << 10;
   private static final int BYTES_PASSED_PER_WORK = 8;
 
+  private static final int FOLDED_PER_WORK = 4;
   private static final int ROWS_PER_SCAN = 64;
 
   /** A result is dated by its worker, and its block by the owner. */
@@ -115,6 +118,9 @@ public final class TaskListing {
     }
   }
 
+  /** Waiting tasks that one entry will stand for. */
+  private record Fold(OpenTask first, Explanation.Cause cause, WaitingItems items, TaskRef last) {}
+
   private final class Step {
     final List<ListedPart.Entry> found = new ArrayList<>();
     private final TaskQuery query;
@@ -122,6 +128,7 @@ public final class TaskListing {
     private final int limit;
     private final Function<TaskRef, Explanation.Cause> causeOf;
     private long work;
+    private @Nullable Fold fold;
 
     Step(TaskQuery query, int limit, Function<TaskRef, Explanation.Cause> causeOf) {
       this.query = query;
@@ -184,6 +191,7 @@ public final class TaskListing {
         boolean any =
             (wantsWaiting() && queue.waiting() > 0) || (queue.items != null && queue.claims > 0);
         Bookmark next = any ? inPlace(queue, index) : null;
+        endFold();
         if (next != null) {
           return next;
         }
@@ -218,7 +226,7 @@ public final class TaskListing {
       byte[] end = RowKeys.task(new TaskRef(queue.id, Long.MAX_VALUE));
       Explanation.Cause cause = null;
       Explanation.Cause causeByItem = null;
-      long index = fromIndex;
+      long index = foldKnown(queue, fromIndex);
       while (!full()) {
         work += WORK_PER_READ;
         int maxRows = Math.min(ROWS_PER_SCAN, limit);
@@ -229,12 +237,16 @@ public final class TaskListing {
         }
         for (int i = 0; i < rows.size() && (i == 0 || !full()); i++) {
           TaskRef ref = new TaskRef(queue.id, RowKeys.numberOf(rows.get(i).key()));
+          long from = index;
           index = ref.index() + 1;
-          work += rows.get(i).value().length + WORK_PER_READ / 4;
-          OpenTask open = OpenTask.read(ref, rows.get(i).value());
+          work +=
+              (rows.get(i).value().length + WORK_PER_READ / 4)
+                  / (fold == null ? 1 : FOLDED_PER_WORK);
+          OpenTask open = state.cache.parts.read(ref, rows.get(i).value());
           Claim claim = state.claims.get(ref);
           if (claim != null) {
             if (wanted(claim)) {
+              endFold();
               offer(ref, Bookmark.after(ref));
             }
           } else if (open != null && wantsWaiting() && queue.awaitsItem(ref.index())) {
@@ -244,16 +256,62 @@ public final class TaskListing {
             // Behind the first, a queue's tasks all wait for the same thing.
             cause = cause == null || cause == Explanation.Cause.NEXT_IN_LINE ? explain(ref) : cause;
             addWaiting(open, cause);
+            if (query.folds() && queue.items == null) {
+              queue.waitingItems.offer(from, ref.index(), open.spec(), queue.head());
+            }
           }
         }
       }
       return Bookmark.unfinished(queue.id, index);
     }
 
+    /** Lists the tasks whose items the queue knows, and gives the index after them. */
+    private long foldKnown(TaskQueue queue, long fromIndex) {
+      WaitingItems known = queue.waitingItems;
+      List<OpenTask> first =
+          query.folds() && known.count() > 1 && fromIndex <= queue.head()
+              ? queue.firstUnclaimed(1)
+              : List.of();
+      if (first.isEmpty()) {
+        return fromIndex;
+      }
+      WaitingItems.Bits items = known.bits();
+      work += items.bits().length;
+      add(
+          first.getFirst(),
+          explain(first.getFirst().ref()),
+          Bookmark.unfinished(queue.id, known.upTo()),
+          items);
+      return known.upTo();
+    }
+
     private void addWaiting(OpenTask open, Explanation.Cause cause) {
+      if (fold != null && fold.items().add(open.spec())) {
+        fold = new Fold(fold.first(), fold.cause(), fold.items(), open.ref());
+        return;
+      }
+      endFold();
+      WaitingItems items = new WaitingItems();
+      if (query.folds() && items.add(open.spec())) {
+        fold = new Fold(open, cause, items, open.ref());
+      } else {
+        add(open, cause, Bookmark.after(open.ref()), null);
+      }
+    }
+
+    private void endFold() {
+      if (fold != null) {
+        add(fold.first(), fold.cause(), Bookmark.after(fold.last()), fold.items().bits());
+        fold = null;
+      }
+    }
+
+    private void add(
+        OpenTask open, Explanation.Cause cause, Bookmark after, WaitingItems.@Nullable Bits items) {
       Task task = results.describe(open, Task.State.WAITING, Claim.first(open.ref()), null);
       if (query.wantsTagsOf(task)) {
-        found.add(new ListedPart.Entry(task.withCause(cause), Bookmark.after(open.ref())));
+        work += open.common() == null ? 0 : TaskRules.sizeOfTags(task.tags());
+        found.add(new ListedPart.Entry(task.withCause(cause), after, items));
       }
     }
 
@@ -316,7 +374,7 @@ public final class TaskListing {
           || FINAL.stream().noneMatch(s -> query.wants(s) && part.mayHave(s))) {
         return List.of();
       }
-      work += part.encoded().length;
+      work += part.fullBytes();
       return part.tasks();
     }
 

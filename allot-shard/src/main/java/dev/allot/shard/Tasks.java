@@ -111,7 +111,7 @@ public final class Tasks {
         () -> {
           long beganMicros = loop.nowMicros();
           boolean light = window.begin(cost);
-          List<Admitted> answers = admit(tasks);
+          List<Admitted> answers = admit(NewTask.unpack(tasks));
           batch.afterCommit(
               () -> {
                 window.end(cost, light, (loop.nowMicros() - beganMicros) / 1e3);
@@ -316,7 +316,7 @@ public final class Tasks {
   }
 
   private int laneOf(TaskRef ref, byte[] row) {
-    return OpenTask.read(ref, row) != null
+    return state.cache.parts.read(ref, row) != null
         ? state.queueOf(ref).key().lane()
         : results.laneOf(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());
   }
@@ -411,7 +411,7 @@ public final class Tasks {
   }
 
   public Task describe(TaskRef ref, byte[] row) {
-    OpenTask open = OpenTask.read(ref, row);
+    OpenTask open = state.cache.parts.read(ref, row);
     if (open == null) {
       return results.find(ref, Codec.PLAIN.decode(row, TaskRow.class).resultBlock());
     }

@@ -42,7 +42,6 @@ import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
 import dev.allot.spec.ImagePin;
-import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.spec.WaitKind;
 import java.util.ArrayList;
@@ -59,6 +58,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -166,11 +166,11 @@ public final class RequestJobs {
   }
 
   /** Call it for each task in turn. It must have a key, and its lane must be a leaf. */
-  public void add(TaskSpec task, TaskRequest asked) {
+  public void add(TaskSpec task, TaskRequest asked, ToLongFunction<TaskSpec> digest) {
     Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), asked.firstSender());
     if (task.job().name() != null) {
       JobEntry entry = entryOf(member.lane, task.job().name());
-      entry.tasks.put(members.size(), new DeclaredTask(task.key(), TaskDigest.of(task)));
+      entry.tasks.put(members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task)));
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
       entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
       entry.anyHeld |= task.job().sentHeld();
@@ -625,6 +625,7 @@ public final class RequestJobs {
             : null,
         opened != null && opened.job().id() == JobRef.UNNUMBERED ? Long.valueOf(opened.id()) : null,
         member.met.isEmpty() ? null : List.copyOf(member.met),
+        null,
         null,
         null);
   }

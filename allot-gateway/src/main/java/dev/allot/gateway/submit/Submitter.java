@@ -25,6 +25,7 @@ import dev.allot.shard.model.LaneKey;
 import dev.allot.shard.model.NewTask;
 import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.record.Opening;
+import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
@@ -84,10 +85,15 @@ public final class Submitter {
       Reply<List<Submission>> reply) {
     List<TaskRequest> tasks = batch.tasks();
     TaskRules.checkCount(tasks.size());
-    if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
+    if (tasks.isEmpty() && batch.array() != null) {
+      throw ApiException.invalid("array: takes exactly one task");
+    } else if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
     } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
-      new Sending(batch, caller, rerun, condition, reply).check(0, true);
+      Elements array = batch.array() == null ? null : new Elements(batch, router.view().level());
+      new Sending(
+              batch, array, caller, rerun, condition, array == null ? reply : Elements.asOne(reply))
+          .check(array == null ? 0 : array.tasks().size() - 1, true);
     } else {
       reply.ok(Submission.refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
     }
@@ -96,6 +102,7 @@ public final class Submitter {
   /** One request, from its check to its last answer. */
   private final class Sending {
     private final TaskBatch batch;
+    private final @Nullable Elements array;
     private final List<TaskRequest> tasks;
     private final List<Optional<Sender>> senders;
     private final @Nullable Sender caller;
@@ -125,6 +132,7 @@ public final class Submitter {
 
     Sending(
         TaskBatch batch,
+        @Nullable Elements array,
         @Nullable Sender caller,
         Opening.@Nullable Rerun rerun,
         Precondition condition,
@@ -134,7 +142,8 @@ public final class Submitter {
       this.rerun = rerun;
       this.batch = batch;
       this.caller = caller;
-      tasks = batch.tasks();
+      this.array = array;
+      tasks = array == null ? batch.tasks() : array.tasks();
       senders = Senders.of(tasks, caller, poolConfig);
       parts = batch.partsOrDefault();
       visible =
@@ -215,10 +224,13 @@ public final class Submitter {
             TaskSpec.of(
                 task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
                 senders.get(next).orElse(null));
-        jobs().add(spec, task);
+        jobs().add(spec, task, array == null ? TaskDigest::of : array::digestOf);
         inOrder.add(spec, firstOrigin + next);
         items[next] =
-            new Item(next, new LaneKey(lane.id(), requireNonNull(spec.key())), NewTask.cost(spec));
+            new Item(
+                next,
+                new LaneKey(lane.id(), requireNonNull(spec.key())),
+                array == null ? NewTask.cost(spec) : array.cost());
         cost += items[next].cost();
       }
       if (next < tasks.size()) {
@@ -354,7 +366,7 @@ public final class Submitter {
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
       task = router.view().level() >= 7 ? inOrder.mark(task) : task;
-      return task.sealedBy(context.sealer());
+      return array == null ? task.sealedBy(context.sealer()) : array.seal(task, context.sealer());
     }
 
     private void add(Map<Integer, Piece> unsent, int shard, Item item) {
@@ -412,7 +424,7 @@ public final class Submitter {
       List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
       rpc.call(
           shard,
-          new Request.Submit(sent),
+          new Request.Submit(router.view().level() >= 7 ? NewTask.pack(sent) : sent),
           0,
           Response.Admissions.class,
           admissions -> {

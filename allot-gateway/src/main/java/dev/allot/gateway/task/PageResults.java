@@ -39,7 +39,7 @@ public final class PageResults {
       if (wanted || part.jobs() == null) {
         anyWanted |= wanted;
         undecoded.add(part);
-        bytes += part.encoded().length;
+        bytes += part.fullBytes();
       }
     }
   }
@@ -47,7 +47,7 @@ public final class PageResults {
   /** Looks for a first result, and answers false if that needs another turn. */
   boolean search() {
     for (int searched = 0; searched < BYTES_SEARCHED_PER_TURN && !settled(); ) {
-      int size = undecoded.getFirst().encoded().length;
+      int size = undecoded.getFirst().fullBytes();
       searched += size;
       decodeNext();
       bytes -= any() ? 0 : size;

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.ApiException;
+import dev.allot.api.ArrayIndexes;
 import dev.allot.api.Reply;
 import dev.allot.api.Result;
 import dev.allot.api.Step;
@@ -28,8 +30,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +82,7 @@ public final class TaskLister {
               MAX_PAGE_CHARS + (long) from.places().size() * BYTES_PER_ANSWER,
               release ->
                   new Merge(
-                          query,
+                          query.folding(query.folds() && router.view().level() >= 7),
                           limit,
                           from,
                           page -> {
@@ -160,6 +165,13 @@ public final class TaskLister {
     checkArgument(place != null && place.stage() != null && place.at() >= 0 && place.passed() >= 0);
   }
 
+  /** What the tasks of one fold have alike. */
+  private record Kin(
+      String lane,
+      @Nullable String job,
+      @Nullable Map<String, String> tags,
+      @Nullable String submitter) {}
+
   /** One page. Shards are asked again only when the merge has used up the answer of one. */
   private final class Merge {
     private final TaskQuery query;
@@ -170,6 +182,8 @@ public final class TaskLister {
     private final Map<Integer, Source> sources = new TreeMap<>();
     private final List<Task> tasks = new ArrayList<>();
     private final List<Integer> unreachable = new ArrayList<>();
+    private final Map<Kin, String> foldedInto = new HashMap<>();
+    private final Map<String, BitSet> folded = new LinkedHashMap<>();
     private boolean asked;
     private int chars;
     private int askedTogether = FIRST_ASKED_TOGETHER;
@@ -209,10 +223,34 @@ public final class TaskLister {
           askThoseInTurn(first);
           return;
         }
-        tasks.add(first.take());
-        chars += charsOf(tasks.getLast());
+        add(first.take());
       }
-      onPage.accept(new TaskPage(tasks, cursor(), unreachable.isEmpty() ? null : unreachable));
+      // They are put in words as the page is written, which is off the loop.
+      Map<String, String> items = Maps.transformValues(folded, ArrayIndexes::format);
+      onPage.accept(
+          new TaskPage(
+              tasks,
+              cursor(),
+              unreachable.isEmpty() ? null : unreachable,
+              items.isEmpty() ? null : items));
+    }
+
+    private void add(ListedPart.Entry entry) {
+      Task task = entry.task();
+      String shownAs = task.id();
+      if (entry.folded() != null) {
+        shownAs =
+            foldedInto.computeIfAbsent(
+                new Kin(task.lane(), task.job(), task.tags(), task.submitter()), _ -> task.id());
+        BitSet items = folded.computeIfAbsent(shownAs, _ -> new BitSet());
+        int bytesBefore = items.size() / Byte.SIZE;
+        entry.folded().addTo(items);
+        chars += items.size() / Byte.SIZE - bytesBefore;
+      }
+      if (shownAs.equals(task.id())) {
+        tasks.add(task);
+        chars += charsOf(task);
+      }
     }
 
     /** Twice as many each time, so a page that needs every shard takes only a few rounds. */
@@ -350,11 +388,11 @@ public final class TaskLister {
       moveTo(place);
     }
 
-    Task take() {
+    ListedPart.Entry take() {
       ListedPart.Entry entry = ahead.removeFirst();
       taken++;
       moveTo(entry.after());
-      return entry.task();
+      return entry;
     }
 
     private void moveTo(Bookmark next) {

@@ -13,7 +13,8 @@ class PageResultsTest {
   void theProtocolLearnsWhetherThereAreAnyWithoutDecoding(String job, boolean any) {
     PageResults page = new PageResults(job);
     byte[] undecodable = {-1};
-    page.addAll(List.of(new ResultBlock.LaneResults(1, undecodable, 1, List.of("mine"), true)));
+    page.addAll(
+        List.of(new ResultBlock.LaneResults(1, undecodable, 1, List.of("mine"), true, null)));
 
     assertThat(page.search()).isTrue();
     assertThat(page.any()).isEqualTo(any);

@@ -203,10 +203,7 @@ public final class FileRoutes {
                             }))
                 .toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            _ ->
-                new TaskBatch(
-                    batch.tasks().stream().map(task -> named(task, names)).toList(),
-                    batch.parts()));
+            _ -> batch.withTasks(batch.tasks().stream().map(task -> named(task, names)).toList()));
   }
 
   private static boolean sends(TaskRequest task) {

@@ -68,9 +68,7 @@ public final class ImageTags {
     }
     return CompletableFuture.allOf(pins.values().toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
-            _ ->
-                new TaskBatch(
-                    batch.tasks().stream().map(task -> pinned(task, pins)).toList(), batch.parts()),
+            _ -> batch.withTasks(batch.tasks().stream().map(task -> pinned(task, pins)).toList()),
             Thread::startVirtualThread);
   }
 

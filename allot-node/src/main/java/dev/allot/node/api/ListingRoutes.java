@@ -50,6 +50,7 @@ final class ListingRoutes {
                 "key",
                 "tag",
                 "finished_since_ms",
+                "fold",
                 "after",
                 "limit"),
         Route.get("/v1/charges", Access.TEAM, ListingRoutes::charges)
@@ -68,7 +69,8 @@ final class ListingRoutes {
             request.query("host"),
             request.query("key"),
             request.query("tag"),
-            requireNonNullElse(request.number("finished_since_ms", 0, Long.MAX_VALUE), 0L));
+            requireNonNullElse(request.number("finished_since_ms", 0, Long.MAX_VALUE), 0L),
+            request.flag("fold") ? true : null);
     Long asked = request.number("limit", 1, TaskQuery.MAX_LIMIT);
     int limit = asked == null ? TaskQuery.DEFAULT_LIMIT : Math.toIntExact(asked);
     return request
@@ -81,7 +83,10 @@ final class ListingRoutes {
   /** The work is done as the page is written, which is off the loop. */
   private TaskPage sealed(TaskPage page) {
     return new TaskPage(
-        Lists.transform(page.tasks(), secrets::seal), page.next(), page.unreachableShards());
+        Lists.transform(page.tasks(), secrets::seal),
+        page.next(),
+        page.unreachableShards(),
+        page.folded());
   }
 
   private static CompletableFuture<ApiResponse> charges(ApiRequest request) {

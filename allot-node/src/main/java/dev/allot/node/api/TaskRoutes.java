@@ -103,12 +103,11 @@ final class TaskRoutes {
       ApiRequest.required(part.part(), "parts[" + i + "].part");
     }
 
-    return new TaskBatch(
+    return batch.withTasks(
         IntStream.range(0, tasks.size())
             .mapToObj(i -> secrets.open(tasks.get(i), i))
             .map(FileRoutes::withWaits)
-            .toList(),
-        batch.parts());
+            .toList());
   }
 
   private CompletableFuture<ApiResponse> submit(ApiRequest request) {
@@ -163,8 +162,12 @@ final class TaskRoutes {
 
   private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
     int ok = HttpResponseStatus.OK.code();
+    TaskBatch asked = batchOf(request);
+    if (asked.array() != null) {
+      throw ApiException.invalid("array: only a submission takes one");
+    }
     return files
-        .withContents(request, batchOf(request))
+        .withContents(request, asked)
         .thenCompose(
             batch ->
                 request

@@ -309,8 +309,11 @@ public final class Cancellations {
           break;
         } else {
           OpenTask task = backlog.take(held.getFirst());
+          long recorded = results.bytesRecorded();
           claims.cancel(task, reasonOf(held.getFirst()));
           bytes += task.row().length;
+          // Each block of results has a copy of the part that their rows lack.
+          bytes += task.common() == null ? 0 : (int) (results.bytesRecorded() - recorded);
         }
       }
       bytesLeft -= bytes;
@@ -361,7 +364,7 @@ public final class Cancellations {
       awaiting.awaited++;
       results.watch(task, _ -> awaiting.committed());
       cancel(open);
-      return open.row().length;
+      return open.bytes();
     }
   }
 }

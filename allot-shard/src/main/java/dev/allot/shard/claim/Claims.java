@@ -135,7 +135,7 @@ public final class Claims {
       firstWaits.put(claim.number(), wait);
       state.cache.batch.afterCommit(() -> wait.committed(loop.nowMs()));
     }
-    if (task.row().length <= MAX_BYTES_KEPT) {
+    if (task.bytes() <= MAX_BYTES_KEPT) {
       requests.put(task.ref(), task);
     }
     unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));

@@ -63,7 +63,7 @@ public record FlatResult(
             null,
             null);
     return request == null
-        ? new StoredResult(task, null, null)
-        : new StoredResult(task, request.toSpec(), request.firstSender());
+        ? new StoredResult(task, null, null, null)
+        : new StoredResult(task, request.toSpec(), request.firstSender(), null);
   }
 }

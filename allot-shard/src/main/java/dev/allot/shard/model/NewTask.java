@@ -1,9 +1,11 @@
 package dev.allot.shard.model;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Since;
 import dev.allot.env.Sealer;
 import dev.allot.lane.LaneTree;
+import dev.allot.spec.CommonRun;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param met the waits that were over when it was sent, and count only after a restore
  * @param openDigest its digest before its secrets were sealed, which no new key changes
  * @param sentWith null unless it must start in order, and its request has others of its job
+ * @param common set only in a list that is packed
  */
 public record NewTask(
     int lane,
@@ -41,7 +44,8 @@ public record NewTask(
     @Since(6) @Nullable Long importedJobId,
     @Since(6) @Nullable List<Dependency> met,
     @Since(6) @Nullable Long openDigest,
-    @Since(7) @Nullable SentTogether sentWith) {
+    @Since(7) @Nullable SentTogether sentWith,
+    @Since(7) @Nullable CommonRun common) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 
@@ -59,9 +63,14 @@ public record NewTask(
         .mapToInt(
             task ->
                 cost(task.spec())
+                    + task.costOfCommonPart()
                     + costOfWaits(
                         task.after().size() + (task.met() == null ? 0 : task.met().size())))
         .sum();
+  }
+
+  private int costOfCommonPart() {
+    return common == null || common.part() == null ? 0 : common.part().chars() / CHARS_PER_UNIT;
   }
 
   public long digest() {
@@ -72,28 +81,47 @@ public record NewTask(
     TaskSpec sealed = spec.withVariables(sealer::seal);
     return Objects.equals(sealed.process().env(), spec.process().env())
         ? this
-        : new NewTask(
-            lane,
-            origin,
-            sealed,
-            jobId,
-            tasksKnown,
-            after,
-            waitsAreOver,
-            refusalIfNew,
-            control,
-            inputs,
-            importedJobId,
-            met,
-            digest(),
-            sentWith);
+        : sealedAs(sealed, digest());
+  }
+
+  public NewTask sealedAs(TaskSpec sealed, long digest) {
+    return with(sealed, digest, sentWith, common);
   }
 
   public NewTask among(SentTogether others) {
+    return with(spec, openDigest, others, common);
+  }
+
+  /** The same tasks, with each common part only once. */
+  public static List<NewTask> pack(List<NewTask> tasks) {
+    var writer = new CommonRun.Writer(Lists.transform(tasks, NewTask::spec));
+    return tasks.stream().map(task -> writer.next(task.spec, task, task::withCommon)).toList();
+  }
+
+  public static List<NewTask> unpack(List<NewTask> tasks) {
+    var reader = new CommonRun.Reader();
+    return tasks.stream()
+        .map(
+            task ->
+                task.common == null
+                    ? task
+                    : task.withCommon(reader.next(task.spec, task.common), null))
+        .toList();
+  }
+
+  private NewTask withCommon(TaskSpec other, @Nullable CommonRun mark) {
+    return with(other, openDigest, sentWith, mark);
+  }
+
+  private NewTask with(
+      TaskSpec other,
+      @Nullable Long digest,
+      @Nullable SentTogether others,
+      @Nullable CommonRun mark) {
     return new NewTask(
         lane,
         origin,
-        spec,
+        other,
         jobId,
         tasksKnown,
         after,
@@ -103,8 +131,9 @@ public record NewTask(
         inputs,
         importedJobId,
         met,
-        openDigest,
-        others);
+        digest,
+        others,
+        mark);
   }
 
   /** Null unless it is of a job that has a record. */

@@ -2,11 +2,14 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
+import dev.allot.spec.CommonRun;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,17 +34,28 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
     return lanes.stream().mapToInt(part -> part.encoded().length).sum();
   }
 
+  /** See {@link LaneResults#fullBytes}. */
+  public int fullBytes() {
+    return lanes.stream().mapToInt(LaneResults::fullBytes).sum();
+  }
+
   /**
    * One lane's results. They stay encoded, so that an owner can pass them on unread.
    *
    * @param states a bit for each state among them; 0 before data format 3
    * @param jobs the jobs among them; null before data format 4
    * @param nested false before data format 5, when the results were {@link FlatResult}s
+   * @param saved about the bytes that common parts have saved
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record LaneResults(
-      int lane, byte[] encoded, int states, @Nullable List<String> jobs, boolean nested) {
-    public static LaneResults of(int lane, List<Task> tasks) {
+      int lane,
+      byte[] encoded,
+      int states,
+      @Nullable List<String> jobs,
+      boolean nested,
+      @Since(7) @Nullable Integer saved) {
+    public static LaneResults of(int lane, List<Task> tasks, boolean mayShare) {
       int states = 0;
       for (Task task : tasks) {
         states |= bitOf(task.state());
@@ -49,7 +63,19 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
       List<String> jobs =
           tasks.stream().map(Task::job).filter(Objects::nonNull).distinct().toList();
       StoredResult[] stored = tasks.stream().map(StoredResult::of).toArray(StoredResult[]::new);
-      return new LaneResults(lane, Codec.PLAIN.encode(stored), states, jobs, true);
+      var writer =
+          new CommonRun.Writer(
+              Stream.of(stored).map(StoredResult::spec).filter(Objects::nonNull).toList());
+      if (mayShare) {
+        Arrays.setAll(stored, i -> stored[i].packedBy(writer));
+      }
+      Integer saved = writer.savedChars() == 0 ? null : Math.toIntExact(writer.savedChars());
+      return new LaneResults(lane, Codec.PLAIN.encode(stored), states, jobs, true, saved);
+    }
+
+    /** Their size for a reader, who gets each one whole. */
+    public int fullBytes() {
+      return encoded.length + requireNonNullElse(saved, 0);
     }
 
     public boolean mayHave(Task.State state) {
@@ -67,7 +93,8 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
     }
 
     public List<Task> tasks() {
-      return stored().stream().map(StoredResult::shown).toList();
+      var reader = new CommonRun.Reader();
+      return stored().stream().map(result -> result.shown(reader)).toList();
     }
 
     public List<StoredResult> stored() {

@@ -2,7 +2,6 @@ package dev.allot.shard.queue;
 
 import dev.allot.env.Store;
 import dev.allot.shard.model.QueueRow;
-import dev.allot.shard.model.TaskRow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.spec.TaskSpec;
@@ -50,14 +49,13 @@ final class QueueFront {
     return tail;
   }
 
-  OpenTask append(TaskSpec spec, long nowMs) {
+  OpenTask append(TaskSpec spec, long nowMs, boolean mayShare) {
     if (lastBatch != batch.number()) {
       lastBatch = batch.number();
       lastBatchFrom = tail;
     }
     TaskRef ref = new TaskRef(queue, tail++);
-    byte[] row = batch.insert(RowKeys.task(ref), TaskRow.open(spec, nowMs));
-    OpenTask task = new OpenTask(ref, spec, nowMs, row);
+    OpenTask task = cache.parts.insert(ref, spec, nowMs, mayShare);
     if (cachedUpTo == ref.index() && hasRoom()) {
       cachedUpTo = tail;
       cache(task);
@@ -89,7 +87,7 @@ final class QueueFront {
     OpenTask first = first();
     cached.removeFirst();
     head = first.ref().index() + 1;
-    resize(cachedBytes - heapBytes(first));
+    resize(cachedBytes - heapBytes(first, cached.peekFirst()));
     return first;
   }
 
@@ -107,7 +105,13 @@ final class QueueFront {
   void drop(TaskRef task) {
     if (task.index() >= head && task.index() < cachedUpTo) {
       cached.removeIf(each -> each.ref().equals(task));
-      resize(cached.stream().mapToInt(QueueFront::heapBytes).sum());
+      int bytes = 0;
+      OpenTask before = null;
+      for (OpenTask each : cached) {
+        bytes += heapBytes(each, before);
+        before = each;
+      }
+      resize(bytes);
     }
   }
 
@@ -131,7 +135,10 @@ final class QueueFront {
       int maxRows = Math.clamp(cache.bytesPerQueue() / BYTES_PER_TASK, 1, ROWS_PER_LOAD);
       int maxBytes = 1 + cache.bytesPerQueue() / 4;
       List<Store.Row> rows = batch.scan(rowOf(cachedUpTo), rowOf(appendedUpTo), maxRows, maxBytes);
-      rows.forEach(row -> loadRow(RowKeys.numberOf(row.key()), batch.latest(row)));
+      // Common parts may make a few rows fill the room.
+      for (int i = 0; i < rows.size() && (i == 0 || cachedBytes < 2 * cache.bytesPerQueue()); i++) {
+        loadRow(RowKeys.numberOf(rows.get(i).key()), batch.latest(rows.get(i)));
+      }
       cachedUpTo = rows.isEmpty() ? appendedUpTo : cachedUpTo;
     }
     head = cached.isEmpty() ? cachedUpTo : cached.getFirst().ref().index();
@@ -139,7 +146,7 @@ final class QueueFront {
 
   private void loadRow(long index, byte @Nullable [] row) {
     cachedUpTo = index + 1;
-    OpenTask task = row == null ? null : OpenTask.read(new TaskRef(queue, index), row);
+    OpenTask task = row == null ? null : cache.parts.read(new TaskRef(queue, index), row);
     if (task != null) {
       cache(task);
     }
@@ -154,8 +161,9 @@ final class QueueFront {
   }
 
   private void cache(OpenTask task) {
+    int bytes = heapBytes(task, cached.peekLast());
     cached.add(task);
-    resize(cachedBytes + heapBytes(task));
+    resize(cachedBytes + bytes);
   }
 
   private void resize(int bytes) {
@@ -164,7 +172,13 @@ final class QueueFront {
     cache.resized(this, before, bytes);
   }
 
-  private static int heapBytes(OpenTask task) {
-    return BYTES_PER_TASK + 2 * task.row().length;
+  /** What it takes beyond its neighbour, with which it may share its common part. */
+  private static int heapBytes(OpenTask task, @Nullable OpenTask neighbour) {
+    boolean shared =
+        task.common() != null
+            && neighbour != null
+            && neighbour.common() != null
+            && task.common().digest().equals(neighbour.common().digest());
+    return BYTES_PER_TASK + 2 * (shared ? task.row().length : task.bytes());
   }
 }

@@ -11,6 +11,7 @@ public final class TaskCache {
   private static final int MAX_BYTES_PER_QUEUE = 512 << 10;
 
   public final ShardBatch batch;
+  public final CommonParts parts;
 
   /** Those that hold any task, in the order in which they began to. */
   private final SequencedSet<QueueFront> filled = new LinkedHashSet<>();
@@ -20,6 +21,7 @@ public final class TaskCache {
 
   public TaskCache(ShardBatch batch) {
     this.batch = batch;
+    parts = new CommonParts(batch);
   }
 
   public void countQueues(int more) {

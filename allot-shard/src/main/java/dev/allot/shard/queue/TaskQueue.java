@@ -81,6 +81,9 @@ public final class TaskQueue {
    */
   public final @Nullable ItemFront items;
 
+  /** Those of its first tasks that were never claimed. */
+  public final WaitingItems waitingItems = new WaitingItems();
+
   /** See {@link QueueRow#watched}. */
   public boolean watched;
 
@@ -101,6 +104,7 @@ public final class TaskQueue {
 
   private final QueueKey key;
   private final ShardBatch batch;
+  private final CommonParts parts;
   private final QueueFront front;
   private final RecentWork recent = new RecentWork();
   private @Nullable OpenTask peeked;
@@ -121,6 +125,7 @@ public final class TaskQueue {
     id = row.id();
     key = row.key();
     batch = cache.batch;
+    parts = cache.parts;
     front = new QueueFront(row, cache);
     waitingBytes = row.waitingBytes();
     succeeded = row.succeeded();
@@ -166,6 +171,11 @@ public final class TaskQueue {
 
   public boolean startable() {
     return startableTasks() > 0;
+  }
+
+  /** Whether it waits only for its turn, or for its job's first permit. */
+  public boolean inLine() {
+    return startable() || (ready() > 0 && claims == 0);
   }
 
   /** How many of its tasks could start now, given slots. */
@@ -235,7 +245,7 @@ public final class TaskQueue {
 
   /** Reads a task that must have no result yet. */
   public OpenTask load(long index) {
-    return OpenTask.load(new TaskRef(id, index), batch);
+    return parts.load(new TaskRef(id, index));
   }
 
   /** Whether they may ever have. Such a wait says nothing of the pool. */
@@ -254,7 +264,7 @@ public final class TaskQueue {
   }
 
   /** At most so many of the next tasks that were never claimed. It reads few rows for them. */
-  List<OpenTask> firstUnclaimed(int most) {
+  public List<OpenTask> firstUnclaimed(int most) {
     return skipping
         ? List.of()
         : requireNonNullElse(batch.unlessLost(() -> front.firstFew(most)), List.of());
@@ -319,16 +329,18 @@ public final class TaskQueue {
         lastFailureBlock);
   }
 
-  public TaskRef append(TaskSpec spec, long nowMs) {
+  public TaskRef append(TaskSpec spec, long nowMs, boolean mayShare) {
     if (front.tail() == 0) {
       times = QueueTimes.beginning(nowMs);
     }
     appendedAtMs = nowMs;
-    OpenTask task = front.append(spec, nowMs);
-    waitingBytes += task.row().length;
+    OpenTask task = front.append(spec, nowMs, mayShare);
+    waitingBytes += task.storedBytes();
     if (items != null) {
       items.add(task.ref().index());
       front.evict();
+    } else {
+      waitingItems.offer(task.ref().index(), task.ref().index(), task.spec(), head());
     }
     return task.ref();
   }
@@ -348,7 +360,8 @@ public final class TaskQueue {
 
   /** Stops counting the bytes of a task that was never claimed. Format 1 did not count them in. */
   public void leave(OpenTask task) {
-    waitingBytes = Math.max(0, waitingBytes - task.row().length);
+    waitingBytes = Math.max(0, waitingBytes - task.storedBytes());
+    waitingItems.left(task);
     if (limit != null) {
       limit.left(task.ref());
     }
@@ -416,7 +429,7 @@ public final class TaskQueue {
   private OpenTask next() {
     Set<TaskRef> first = returned.isEmpty() && waiting() == pausing.size() ? pausing : returned;
     if (!first.isEmpty()) {
-      return OpenTask.load(first.iterator().next(), batch);
+      return parts.load(first.iterator().next());
     }
     if (items == null) {
       return front.first();

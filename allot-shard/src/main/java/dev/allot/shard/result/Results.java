@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class Results {
   private static final int MAX_BLOCK_TASKS = 256;
   private static final int MAX_BLOCK_CHARS = 128 << 10;
+  private static final int RESULTS_PER_COPY = 4;
   private static final int MAX_BLOCKS_READ = 2_048;
 
   /** Followers of the feed mostly read what was just written. */
@@ -141,6 +142,7 @@ public final class Results {
     TaskQueue queue = state.queueOf(task.ref());
     Task finished = describe(task, finalState, claim, result);
     batch.replace(RowKeys.task(task.ref()), task.row(), TaskRow.finished(state.nextBlock));
+    state.cache.parts.release(task);
     queue.finished(finalState, state.nextBlock);
     if (finished.wasSkipped()) {
       queue.countSkipped();
@@ -159,7 +161,7 @@ public final class Results {
             + Step.charsOf(result.steps())
             + (finished.request() == null
                 ? TaskRules.sizeOfTags(finished.tags())
-                : TaskRules.size(task.spec()));
+                : sizeInBlock(task));
     if (++openTasks == MAX_BLOCK_TASKS || openChars >= MAX_BLOCK_CHARS) {
       closeBlock();
     }
@@ -167,6 +169,13 @@ public final class Results {
     if (waiting != null) {
       batch.afterCommit(() -> waiting.forEach(watcher -> watcher.accept(finished)));
     }
+  }
+
+  /** A block holds a common part once, but its readers get it with each result. */
+  private static int sizeInBlock(OpenTask task) {
+    return task.common() == null
+        ? TaskRules.size(task.spec())
+        : task.row().length + task.common().bytes() / RESULTS_PER_COPY;
   }
 
   /** From the grant, not the start, as for a short task most of the time is on the way. */
@@ -284,7 +293,8 @@ public final class Results {
       return;
     }
     List<ResultBlock.LaneResults> parts = new ArrayList<>(open.size());
-    open.forEach((lane, tasks) -> parts.add(ResultBlock.LaneResults.of(lane, tasks)));
+    open.forEach(
+        (lane, tasks) -> parts.add(ResultBlock.LaneResults.of(lane, tasks, state.level >= 7)));
     ResultBlock block =
         new ResultBlock(state.ageMs, parts, new ResultBlock.Mark(stamp, loop.wallMs()));
     recent.put(state.nextBlock, block);

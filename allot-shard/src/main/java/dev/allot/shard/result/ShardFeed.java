@@ -89,7 +89,7 @@ public final class ShardFeed {
           blocks.hasNext() && bytes < maxBytes;
           next++) {
         ResultBlock block = blocks.next();
-        bytes += block.bytes();
+        bytes += block.fullBytes();
         knownBlock = next;
         knownStamp = block.mark().stamp();
         block.lanes().stream().filter(part -> wantedLane.test(part.lane())).forEach(parts::add);

@@ -72,7 +72,7 @@ public final class ShardBacklog {
       state.queuesByKey.remove(key);
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
-    TaskRef ref = queue.append(spec, nowMs);
+    TaskRef ref = queue.append(spec, nowMs, state.level >= 7);
     batch.insert(
         keyRow, new KeyRow(ref, digest, task.origin(), spec.accountOrNone(), 0, task.jobId()));
     state.changed(queue);
@@ -82,7 +82,7 @@ public final class ShardBacklog {
 
   /** Reads a task that must have no result yet. */
   public OpenTask load(TaskRef task) {
-    return OpenTask.load(task, batch);
+    return state.cache.parts.load(task);
   }
 
   /** Takes the next task of a startable queue, which has then had its turn. */

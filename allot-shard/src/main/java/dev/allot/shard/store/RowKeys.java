@@ -46,7 +46,9 @@ public final class RowKeys {
   private static final byte PARKED_OF_JOB = 'j';
   private static final byte KEPT_RESULTS = 'k';
   private static final byte PARKED_IN_LINE = 'l';
+  private static final byte COMMON_PART = 'm';
   private static final byte NOTICE = 'n';
+  private static final byte COMMON_PART_USES = 'o';
   private static final byte CLOSED_PART = 'p';
   private static final byte PARKED = 'q';
   private static final byte SUCCESSOR = 's';
@@ -125,6 +127,16 @@ public final class RowKeys {
                 .put(TASK)
                 .putLong(task.queue() | Long.MIN_VALUE);
     return key.putLong(task.index()).array();
+  }
+
+  @Since(7)
+  public static byte[] commonPart(long high, long low) {
+    return Bytes.concat(numbered(COMMON_PART, high), Longs.toByteArray(low));
+  }
+
+  @Since(7)
+  public static byte[] commonPartUses(long high, long low) {
+    return Bytes.concat(numbered(COMMON_PART_USES, high), Longs.toByteArray(low));
   }
 
   public static byte[] watchers(TaskRef task) {

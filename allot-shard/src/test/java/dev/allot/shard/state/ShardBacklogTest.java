@@ -247,6 +247,7 @@ class ShardBacklogTest {
         null,
         null,
         null,
+        null,
         null);
   }
 

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Judges each start, change of speed, suspension and resumption of a task as it happens. */
@@ -111,6 +112,11 @@ public final class RunCheck implements Observer {
     TaskStory.Run run = new TaskStory.Run(story, peer, attempt, request, pool.world().nowMicros());
     workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
     checkPlacement(machine, story);
+    Promise.DURABILITY.require(
+        Objects.equals(request.env(), story.request().env())
+            && Objects.equals(request.stdin(), story.request().stdin()),
+        "%s starts with other variables or input than it was sent with",
+        story);
     for (TaskStory.Run other : story.runs) {
       ONE_RESULT.require(other.attempt != attempt, "%s starts again as %s", story, run);
       TaskStory.Run earlier = other.attempt < attempt ? other : run;

@@ -2,6 +2,7 @@ package dev.allot.sim.swarm;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.TaskStory;
@@ -152,6 +153,14 @@ final class TaskMaker {
     return confined ? 3 : poolSlots;
   }
 
+  /** Tasks in a row have all, some or none of their variables in common. */
+  private static @Nullable Map<String, String> variablesFor(long durationMs) {
+    return durationMs % 4 == 0
+        ? null
+        : ImmutableMap.of(
+            "COMMON", (durationMs % 5 == 0 ? "x" : "y").repeat(300), "OWN", "" + durationMs % 3);
+  }
+
   private TaskRequest drawTask(String lane, long durationMs) {
     Workload.Group fits = dice.chance(0.1) ? dice.oneOf(scenario.peers()) : null;
     List<String> command = null;
@@ -176,6 +185,7 @@ final class TaskMaker {
         .retries(!atMostOnce && dice.chance(0.2) ? dice.between(1, 2) : null)
         .atMostOnce(atMostOnce ? true : null)
         .stdin(dice.chance(0.002) ? LARGE_INPUT : null)
+        .env(variablesFor(durationMs))
         .job(dice.chance(0.2) ? dice.oneOf(JOBS) : null)
         .suspend(dice.chance(scenario.fussy()) ? false : null)
         .near(dice.chance(scenario.fussy()) ? "near" + dice.logBetween(1, 4) : null)

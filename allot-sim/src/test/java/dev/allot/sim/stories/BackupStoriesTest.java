@@ -592,7 +592,8 @@ class BackupStoriesTest {
   }
 
   static List<Task> allTasks(Stage stage) {
-    var query = new TaskQuery(null, null, EnumSet.allOf(Task.State.class), null, null, null, 0);
+    var query =
+        new TaskQuery(null, null, EnumSet.allOf(Task.State.class), null, null, null, 0, null);
     List<TaskPage> pages = new ArrayList<>();
     do {
       String after = pages.isEmpty() ? null : pages.getLast().next();

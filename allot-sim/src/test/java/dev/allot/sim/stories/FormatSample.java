@@ -90,6 +90,13 @@ record FormatSample(
           .after(List.of("first"))
           .build();
 
+  /** Two of these on one shard have a common part. No peer fits them. */
+  private static final TaskRequest ALIKE =
+      TaskRequest.builder("team/a")
+          .script("#!/bin/sh\n#" + "x".repeat(300))
+          .needs(List.of("none"))
+          .build();
+
   /** Their lane refuses most of them, which leaves a gap in their job. */
   private static final List<TaskRequest> TOO_MANY =
       IntStream.range(0, 140)
@@ -140,6 +147,7 @@ record FormatSample(
     unfinished.addAll(stage.submit(1, sleep("team/a", 20_000)));
     unfinished.addAll(stage.submit(1, SCRIPT));
     stage.submit(List.of(LIMITED, LINK));
+    stage.submit(3, ALIKE);
     stage.<List<Submission>>call((api, reply) -> api.submit(TOO_MANY, reply));
     stage.world.runForMs(2_000);
     ResultPage page = stage.call((api, reply) -> api.results(null, null, 0, reply));

@@ -197,6 +197,7 @@ class QuarantineStoriesTest {
                     null,
                     null,
                     null,
+                    null,
                     null)));
 
     for (int shard = 0; shard < 4; shard++) {

@@ -58,6 +58,8 @@ final class StoredFields {
           Map.entry("63", "shard.queue.ParkedCounts$Row"),
           Map.entry("6a", "shard.state.Parking$Entry"),
           Map.entry("6c", "shard.state.Parking$Entry"),
+          Map.entry("6d", "spec.CommonPart"),
+          Map.entry("6f", "shard.queue.CommonParts$Uses"),
           Map.entry("71", "shard.model.QueueRow"),
           Map.entry("73", "shard.record.Successors$Successor"),
           Map.entry("77", "shard.job.ItemWatches$Watchers"),

@@ -23,10 +23,10 @@ public record ElementIds(long last, long step, long shards) {
   /** The indexes must be in order. */
   public static ElementIds of(List<Long> indexes, int shards) {
     long last = indexes.getLast();
-    BigInteger step =
-        indexes.stream()
-            .map(index -> BigInteger.valueOf(last - index))
-            .reduce(BigInteger.ZERO, BigInteger::gcd);
+    BigInteger step = BigInteger.ZERO;
+    for (int i = 0; i < indexes.size() && !step.equals(BigInteger.ONE); i++) {
+      step = step.gcd(BigInteger.valueOf(last - indexes.get(i)));
+    }
     return new ElementIds(last, Math.max(1, step.longValue()), shards);
   }
 

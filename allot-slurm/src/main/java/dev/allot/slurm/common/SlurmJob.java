@@ -3,6 +3,7 @@ package dev.allot.slurm.common;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ArrayIndexes;
 import dev.allot.api.Explanation;
 import dev.allot.api.Result;
 import dev.allot.api.Step;
@@ -146,22 +147,27 @@ public record SlurmJob(
   /** Lets one line stand for all the waiting elements of each array. They must be in order. */
   public static List<SlurmJob> foldWaiting(List<SlurmJob> jobs) {
     List<SlurmJob> lines = new ArrayList<>();
-    Map<Long, List<Long>> waiting = new HashMap<>();
+    Map<Long, List<List<Long>>> waiting = new HashMap<>();
+    Map<Long, Integer> places = new HashMap<>();
     for (SlurmJob each : jobs) {
       if (each.state != SlurmState.PENDING || !each.inArray()) {
         lines.add(each);
         continue;
       }
-      List<Long> indexes = waiting.computeIfAbsent(each.job, _ -> new ArrayList<>());
-      if (indexes.isEmpty()) {
-        lines.add(each.standingFor(indexes));
+      waiting.computeIfAbsent(each.job, _ -> new ArrayList<>()).add(each.indexes);
+      if (places.putIfAbsent(each.job, lines.size()) == null) {
+        lines.add(each);
       }
-      indexes.add(each.firstIndex());
     }
+    places.forEach(
+        (job, at) ->
+            lines.set(
+                at,
+                lines.get(at).standingFor(ArrayIndexes.union(requireNonNull(waiting.get(job))))));
     return lines;
   }
 
-  private SlurmJob standingFor(List<Long> all) {
+  SlurmJob standingFor(List<Long> all) {
     return new SlurmJob(
         job,
         lane,

@@ -2,6 +2,7 @@ package dev.allot.slurm.common;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ArrayIndexes;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;

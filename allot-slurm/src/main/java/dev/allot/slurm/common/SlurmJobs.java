@@ -1,12 +1,13 @@
 package dev.allot.slurm.common;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.ArrayIndexes;
 import dev.allot.api.Job;
 import dev.allot.api.Task;
+import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.client.AllotClient;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,6 +37,7 @@ public final class SlurmJobs {
 
   private final AllotClient client;
   private final @Nullable String user;
+  private boolean folds;
   private final Map<Map<String, String>, Map<String, String>> sharedTags =
       new ConcurrentHashMap<>();
 
@@ -46,6 +49,12 @@ public final class SlurmJobs {
   public SlurmJobs(AllotClient client, List<String> users) {
     this.client = client;
     user = users.size() == 1 ? users.getFirst() : null;
+  }
+
+  /** From now on, one of an array's waiting elements may stand for others, which is far quicker. */
+  public SlurmJobs folding(boolean on) {
+    folds = on;
+    return this;
   }
 
   /** Slurm's queue keeps a job for five minutes after its end. */
@@ -127,7 +136,7 @@ public final class SlurmJobs {
       }
     }
     return latest(
-        client.allTasks(query).map(task -> shown(task, job.id())),
+        list(query.folding(folds && whole), _ -> job.id()),
         each -> whole || (each.inArray() && indexes.containsAll(each.indexes())));
   }
 
@@ -141,19 +150,40 @@ public final class SlurmJobs {
     TaskQuery query =
         TaskQuery.ALL.inStates(states.stream().map(SlurmState::inPool).collect(Collectors.toSet()));
     TaskQuery ofUser = user == null ? query : query.withTag(SlurmTag.USER.key(), user);
-    Stream<Task> tasks =
-        client
-            .allTasks(ofUser.finishedSince(Math.max(0, sinceMs)))
-            .filter(task -> task.jobId() != null);
     return latest(
-        tasks.map(task -> shown(task, requireNonNull(task.jobId()))),
+        list(ofUser.finishedSince(Math.max(0, sinceMs)).folding(folds), Task::jobId),
         wanted.and(each -> states.contains(each.state())));
   }
 
-  /** A task that ends during a listing comes twice. */
+  private Stream<SlurmJob> list(TaskQuery query, Function<Task, @Nullable Long> jobOf) {
+    Stream<TaskPage> pages =
+        query.folds()
+            ? client.allPages(query)
+            : client.allTasks(query).map(task -> new TaskPage(List.of(task), null, null));
+    return pages.mapMulti(
+        (page, jobs) -> {
+          for (Task task : page.tasks()) {
+            Long id = jobOf.apply(task);
+            String items = page.folded() == null ? null : page.folded().get(task.id());
+            if (id != null) {
+              SlurmJob job = shown(task, id);
+              jobs.accept(
+                  items == null || !job.inArray()
+                      ? job
+                      : job.standingFor(ArrayIndexes.parse(items)));
+            }
+          }
+        });
+  }
+
+  /** A task that ends during a listing comes twice. Those that it stood for may still wait. */
   private static List<SlurmJob> latest(Stream<SlurmJob> listed, Predicate<SlurmJob> wanted) {
     Map<String, SlurmJob> byTask = new LinkedHashMap<>();
-    listed.forEach(each -> byTask.compute(each.task(), (_, _) -> wanted.test(each) ? each : null));
+    listed.forEach(
+        each ->
+            byTask.compute(
+                each.task() + (each.indexes().size() > 1 ? "+" : ""),
+                (_, _) -> wanted.test(each) ? each : null));
     return List.copyOf(byTask.values());
   }
 

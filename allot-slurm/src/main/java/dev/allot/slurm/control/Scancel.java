@@ -104,7 +104,7 @@ public final class Scancel implements SlurmProgram {
           options.has("full")
               ? TaskSignal.ALL
               : options.has("batch") ? TaskSignal.MAIN : SlurmCluster.STEPS;
-      return signal(find(options, ids, pool), ids, new TaskSignal(signal, to));
+      return signal(find(options, ids, pool.folding(true)), ids, new TaskSignal(signal, to));
     }
     Set<Long> whole =
         ids.stream()
@@ -120,8 +120,12 @@ public final class Scancel implements SlurmProgram {
     Predicate<SlurmJob> withItsJob =
         job -> !byElement && job.isFromSlurm() && (ids.isEmpty() || whole.contains(job.job()));
     Set<Long> seen = new HashSet<>();
+    List<SlurmJob> found = find(options, ids, pool.folding(!byElement));
+    if (found.stream().anyMatch(job -> job.indexes().size() > 1 && !withItsJob.test(job))) {
+      found = find(options, ids, pool.folding(false));
+    }
     List<SlurmJob> targets =
-        find(options, ids, pool).stream()
+        found.stream()
             // Or those that wait would start in the room that the others leave.
             .sorted(Comparator.comparing(SlurmJob::state))
             .filter(job -> !withItsJob.test(job) || seen.add(job.job()))

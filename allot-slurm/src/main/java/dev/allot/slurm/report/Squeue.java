@@ -74,7 +74,9 @@ public final class Squeue implements SlurmProgram {
     List<SlurmJobId> ids = new ArrayList<>(SlurmJobId.in(options));
     ids.addAll(SlurmJobId.parseAll(options.operands()));
     Predicate<SlurmJob> wanted = SlurmCluster.jobFilter(options, caller);
-    var pool = new SlurmJobs(caller.client(), SlurmCluster.users(options, caller));
+    var pool =
+        new SlurmJobs(caller.client(), SlurmCluster.users(options, caller))
+            .folding(!options.has("array"));
     if (ids.isEmpty()) {
       return pool.inStates(states, SlurmJobs.latelyMs(), wanted);
     }

@@ -86,7 +86,7 @@ public final class Sbatch implements SlurmProgram {
     Supplier<List<TaskRequest>> tasks =
         job.tasks(code, typed.operands().stream().skip(1).toList(), bytes);
     if (options.has("test-only")) {
-      String lane = SlurmSender.inMemory(tasks).getFirst().lane();
+      String lane = tasks.get().getFirst().lane();
       warnings.forEach(caller::say);
       caller.say("sbatch: the job would go to lane " + lane);
       return 0;
@@ -95,7 +95,9 @@ public final class Sbatch implements SlurmProgram {
     SlurmSender.Sent sent = job.sender("sbatch").send(tasks);
     long id = requireNonNull(sent.first().jobId());
     announce(id, options);
-    return options.has("wait") ? await(id, sent.tasks()) : 0;
+    return options.has("wait")
+        ? await(id, sent.tasks().getFirst(), Math.max(1, job.indexes().size()))
+        : 0;
   }
 
   /**
@@ -151,14 +153,12 @@ public final class Sbatch implements SlurmProgram {
   }
 
   /** Gives the highest exit code, where a job that was killed or never ran counts as 1. */
-  private int await(long id, List<TaskRequest> tasks) {
+  private int await(long id, TaskRequest sent, int tasks) {
     AllotClient client = caller.patientClient();
     int highest = 0;
     String cursor = null;
-    for (int left = tasks.size(); left > 0; ) {
-      ResultPage page =
-          client.results(
-              tasks.getFirst().lane(), tasks.getFirst().job(), cursor, Duration.ofSeconds(5));
+    for (int left = tasks; left > 0; ) {
+      ResultPage page = client.results(sent.lane(), sent.job(), cursor, Duration.ofSeconds(5));
       for (Task task : page.tasks()) {
         if (task.state() != Task.State.SUCCEEDED) {
           highest =

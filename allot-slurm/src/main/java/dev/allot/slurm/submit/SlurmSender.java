@@ -32,6 +32,7 @@ final class SlurmSender {
   private final SlurmCaller caller;
   private final String command;
   private final Consumer<String> warn;
+  private final List<Long> indexes;
   private final @Nullable Supplier<List<Long>> namesakes;
 
   /** A task of the job that the pool may have. */
@@ -46,28 +47,19 @@ final class SlurmSender {
   SlurmSender(
       SlurmCaller caller,
       String command,
+      List<Long> indexes,
       Consumer<String> warn,
       @Nullable Supplier<List<Long>> namesakes) {
     this.warn = warn;
     this.caller = caller;
     this.command = command;
+    this.indexes = indexes;
     this.namesakes = namesakes;
   }
 
   Sent send(Supplier<List<TaskRequest>> tasks) {
     return cancellingIfStopped(
-        () ->
-            inMemory(
-                () -> namesakes == null ? storeWhole(tasks.get()) : storeInTurn(tasks, namesakes)));
-  }
-
-  static <T> T inMemory(Supplier<T> workOnAnArray) {
-    try {
-      return workOnAnArray.get();
-    } catch (OutOfMemoryError _) {
-      throw SlurmSubmission.failed(
-          "the array is too large for this command's memory; send it as several, or set ALLOT_JAVA_OPTS=-Xmx8g");
-    }
+        () -> namesakes == null ? storeWhole(tasks.get()) : storeInTurn(tasks, namesakes));
   }
 
   /** Cancels the job if the work throws, or this process is told to end meanwhile. */
@@ -113,7 +105,7 @@ final class SlurmSender {
 
   /** No element starts before the pool has them all, as a cancel would miss those still unsent. */
   private Sent storeWhole(List<TaskRequest> tasks) {
-    if (!AllotClient.takeSeveralRequests(tasks)) {
+    if (indexes.size() <= AllotClient.ELEMENTS_PER_REQUEST) {
       return store(tasks);
     }
     Sent sent = storeHeld(tasks);
@@ -135,7 +127,9 @@ final class SlurmSender {
   private List<Submission> submit(List<TaskRequest> tasks) {
     sending.acquireUninterruptibly();
     try {
-      return caller.client().submit(tasks);
+      return indexes.isEmpty()
+          ? caller.client().submit(tasks)
+          : List.of(caller.client().submitArray(tasks.getFirst(), indexes));
     } finally {
       sending.release();
     }

@@ -1,12 +1,11 @@
 package dev.allot.slurm.submit;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import dev.allot.api.ArrayIndexes;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
-import dev.allot.slurm.common.ArrayIndexes;
 import dev.allot.slurm.common.ElementIds;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
@@ -33,7 +32,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Turns the options of sbatch or srun into a job of the pool. */
 final class SlurmSubmission {
@@ -97,7 +95,7 @@ final class SlurmSubmission {
             .lastOf("requeue", "no-requeue")
             .map(last -> last.name().equals("requeue"))
             .orElse(true);
-    Optional<Array> array = options.value("array").map(SlurmSubmission::parseArray);
+    Optional<Array> array = array();
     Optional<ElementIds> ids = array.flatMap(this::elementIds);
     String prologue =
         JobShell.prologue(
@@ -143,7 +141,7 @@ final class SlurmSubmission {
           .applyTo(task);
       String job = poolName();
       return array
-          .map(each -> elements(each, ids, task.job(job)))
+          .map(each -> List.of(template(each, ids, task.job(job).key(job))))
           .orElseGet(() -> List.of(task.job(job).key(job).jobSize(1).build()));
     };
   }
@@ -151,7 +149,7 @@ final class SlurmSubmission {
   SlurmSender sender(String command) {
     boolean singleton =
         SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
-    return new SlurmSender(caller, command, warn, singleton ? this::namesakes : null);
+    return new SlurmSender(caller, command, indexes(), warn, singleton ? this::namesakes : null);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */
@@ -304,6 +302,7 @@ final class SlurmSubmission {
 
   private List<Long> namesakes() {
     return new SlurmJobs(caller.client(), List.of(caller.user()))
+            .folding(true)
             .inStates(
                 SlurmState.unfinished(),
                 0,
@@ -312,6 +311,15 @@ final class SlurmSubmission {
             .map(SlurmJob::job)
             .distinct()
             .toList();
+  }
+
+  private Optional<Array> array() {
+    return options.value("array").map(SlurmSubmission::parseArray);
+  }
+
+  /** Empty unless it is an array, whose one task then stands for all its elements. */
+  List<Long> indexes() {
+    return array().map(Array::indexes).orElse(List.of());
   }
 
   private record Array(List<Long> indexes, String step, int atOnce) {}
@@ -337,9 +345,8 @@ final class SlurmSubmission {
         .filter(ids -> ids.shards() > 0);
   }
 
-  /** They share one map of variables, and each has its index as its first argument. */
-  private List<TaskRequest> elements(
-      Array array, Optional<ElementIds> ids, TaskRequest.Builder task) {
+  /** The pool gives each element its index as its first argument. */
+  private TaskRequest template(Array array, Optional<ElementIds> ids, TaskRequest.Builder task) {
     List<Long> indexes = array.indexes();
     int atOnce = array.atOnce();
     ids.ifPresent(
@@ -353,19 +360,6 @@ final class SlurmSubmission {
     variables.put("SLURM_ARRAY_TASK_MIN", indexes.getFirst().toString());
     variables.put("SLURM_ARRAY_TASK_MAX", indexes.getLast().toString());
     variables.put("SLURM_ARRAY_TASK_STEP", array.step());
-    TaskRequest common =
-        task.maxRunning(atOnce == 0 || atOnce >= indexes.size() ? null : atOnce).build();
-    return indexes.stream()
-        .map(
-            index ->
-                common.toBuilder()
-                    .key(common.job() + ":" + index)
-                    .command(
-                        Stream.concat(
-                                Stream.of(index.toString()),
-                                requireNonNull(common.command()).stream())
-                            .toList())
-                    .build())
-        .toList();
+    return task.maxRunning(atOnce == 0 || atOnce >= indexes.size() ? null : atOnce).build();
   }
 }
