@@ -50,6 +50,7 @@ public final class LaneQueues {
   private long awaitingJobs;
   private long heapBytes;
   private long nextTurn;
+  private long moves;
 
   /** About the run time that a job has had if it was always busy. A new one starts from here. */
   private double evenMs;
@@ -116,6 +117,8 @@ public final class LaneQueues {
     private long turn;
 
     private long running;
+    private int place;
+    private int priority;
     private Account account = new Account();
 
     long turn() {
@@ -169,6 +172,11 @@ public final class LaneQueues {
     return heapBytes;
   }
 
+  /** Rises whenever a queue comes, goes, or changes in a way that may have it or another parked. */
+  public long moves() {
+    return moves;
+  }
+
   public @Nullable TaskQueue longestIdle() {
     return idle.isEmpty() ? null : idle.getFirst();
   }
@@ -180,6 +188,7 @@ public final class LaneQueues {
     queue.entry.account.queues.add(queue);
     queue.entry.account.queues.sort(Comparator.comparingLong(each -> each.id));
     heapBytes += queue.key().heapBytes();
+    moves++;
   }
 
   /** The queue must have no claims. */
@@ -192,6 +201,7 @@ public final class LaneQueues {
     }
     idle.remove(queue);
     heapBytes -= queue.key().heapBytes();
+    moves++;
   }
 
   /** Call it whenever a queue has changed. */
@@ -204,6 +214,14 @@ public final class LaneQueues {
       idle.remove(queue);
     }
     entry.idle = queue.idle();
+    int place =
+        (queue.keptBack() ? 1 : 0)
+            | (queue.inLine() ? 2 : 0)
+            | (queue.claims + queue.holds > 0 ? 4 : 0)
+            | (entry.idle ? 8 : 0);
+    moves += place != entry.place || queue.priority() != entry.priority ? 1 : 0;
+    entry.place = place;
+    entry.priority = queue.priority();
     onChange.run();
   }
 

@@ -51,6 +51,9 @@ public final class Parking {
 
   private static final int ROWS_PER_PAGE = 100;
 
+  /** A few things let a queue be parked and do not move it, such as its job's loss of its order. */
+  private static final long LOOK_AGAIN_MS = 30_000;
+
   /**
    * Queues in order of id, in memory or not. The parked ones may only be read.
    *
@@ -74,6 +77,13 @@ public final class Parking {
     }
   }
 
+  /** All on which a lane's last balancing went, and whether that was the second on just these. */
+  private record Balanced(long moves, long room, Room disk, long period, boolean twice) {
+    Balanced once() {
+      return new Balanced(moves, room, disk, period, false);
+    }
+  }
+
   /** What a row of either index holds. */
   private record Entry(int priority, long queue) {}
 
@@ -84,6 +94,7 @@ public final class Parking {
   /** By the line's number: no ready queue is parked before this place. */
   private final Map<Long, Place> fronts = new HashMap<>();
 
+  private final Map<Integer, Balanced> balanced = new HashMap<>();
   private final Set<LanePart> unsaved = new LinkedHashSet<>();
   private Consumer<TaskQueue> onLoaded = _ -> {};
 
@@ -197,8 +208,17 @@ public final class Parking {
     boolean loaded = false;
     for (LanePart lanePart : state.laneParts.values()) {
       LaneQueues queues = lanePart.waiting();
-      if (!queues.parked().isEmpty() || queues.heapBytes() > room) {
+      if (queues.parked().isEmpty() && queues.heapBytes() <= room) {
+        balanced.remove(lanePart.lane());
+        continue;
+      }
+      Balanced now =
+          new Balanced(queues.moves(), room, batch.room(), state.ageMs / LOOK_AGAIN_MS, true);
+      Balanced last = balanced.get(lanePart.lane());
+      if (!now.equals(last)) {
         loaded |= balance(queues, room);
+        // A queue that has just taken tasks can be parked only in the next batch.
+        balanced.put(lanePart.lane(), now.once().equals(last) ? now : now.once());
       }
     }
     return loaded;
@@ -224,7 +244,7 @@ public final class Parking {
     for (TaskQueue queue : queues.all()) {
       if (queue.keptBack()) {
         awaiting.add(queue);
-      } else if (queue.startable() || (queue.ready() > 0 && queue.claims == 0)) {
+      } else if (queue.inLine()) {
         inLine.put(queue.key().shape(), queue);
       }
     }
