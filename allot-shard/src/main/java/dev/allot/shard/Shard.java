@@ -157,10 +157,12 @@ public final class Shard {
             log.term(),
             router.view().shards().count(),
             this::flush,
+            pace,
             context.on(loop));
     tasks = new Tasks(state, batch, backlog, rows, parking, jobs, cancellations, results, loop);
     listing = new TaskListing(state, batch, rows, parking, tasks, results, this::flush);
-    expiry = new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, jobs.kept, pace);
+    expiry =
+        new Expiry(state, batch, results, rows, jobs.reports, jobs.oldRows, jobs.kept, pace, loop);
     deadLanes =
         new DeadLanes(
             state,

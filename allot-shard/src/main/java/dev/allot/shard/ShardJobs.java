@@ -37,6 +37,7 @@ import dev.allot.shard.result.Results;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.LaneImport;
@@ -109,6 +110,7 @@ public final class ShardJobs {
       long term,
       int shardCount,
       Runnable flush,
+      Pace pace,
       Context context) {
     this.state = state;
     this.batch = batch;
@@ -127,6 +129,7 @@ public final class ShardJobs {
             new JobNotices(state, batch, flush, context),
             shardCount,
             flush,
+            pace,
             context.loop());
     this.auditRows = auditRows;
 

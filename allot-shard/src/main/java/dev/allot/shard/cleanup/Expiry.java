@@ -2,14 +2,17 @@ package dev.allot.shard.cleanup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
+import dev.allot.env.Loop;
 import dev.allot.env.Room;
 import dev.allot.env.Store;
 import dev.allot.shard.job.JobReports;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.ResultBlock;
+import dev.allot.shard.model.StoredResult;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
@@ -27,12 +30,13 @@ import java.util.Map;
  * Deletes results, their keys and their jobs' counts once they are older than the pool's retention.
  * Age is counted in time that the shard was served, so that no jump of a clock forgets a key early.
  *
- * <p>It works in small steps, one a tick, and more while the shard records results faster than
- * that.
+ * <p>It works in small steps. They follow each other at once while the shard records results as
+ * fast. Otherwise a peer's shards take turns, at its {@link Pace}.
  */
 public final class Expiry {
   private static final int STEP_BYTES = 128 << 10;
-  private static final int STEP_ROWS = 1_000;
+  private static final int STEP_ROWS = 256;
+  private static final int STEP_RESULTS = 200;
 
   /** Of each byte recorded, so that expiry gains on any rate of work. */
   private static final int CREDIT_PER_BYTE = 2;
@@ -47,10 +51,12 @@ public final class Expiry {
   private final JobSweep sweep;
   private final KeptRows kept;
   private final Pace pace;
+  private final Loop loop;
   private long keepMs;
   private long creditBytes;
   private long creditedBytes;
   private boolean stepping;
+  private boolean scheduled;
 
   /** No block that is left is older. */
   private long oldestAgeMs;
@@ -65,8 +71,10 @@ public final class Expiry {
       JobReports reports,
       OldRows oldRows,
       KeptRows kept,
-      Pace pace) {
-    sweep = new JobSweep(state, batch, jobs, reports, oldRows, kept);
+      Pace pace,
+      Loop loop) {
+    this.loop = loop;
+    sweep = new JobSweep(state, batch, jobs, reports, oldRows, kept, pace);
     this.kept = kept;
     this.pace = pace;
     this.state = state;
@@ -83,8 +91,13 @@ public final class Expiry {
     // Credit that was saved up while nothing was due would be spent in a burst.
     creditBytes = anyDue() ? Math.clamp(creditBytes + earned, 0, MAX_CREDIT_BYTES) : 0;
     sweep.tick(restMs(), keepMs / 4);
-    if (!stepping) {
-      step();
+    stepAfter(0);
+  }
+
+  private void stepAfter(long restMs) {
+    if (!stepping && !scheduled && state.ageMs >= restUntilAgeMs && anyDue()) {
+      scheduled = true;
+      loop.afterMs(restMs, () -> loop.inBulk("expiry", () -> batch.guarded(this::step)));
     }
   }
 
@@ -111,9 +124,12 @@ public final class Expiry {
   }
 
   private void step() {
-    if (state.ageMs < restUntilAgeMs || !anyDue()) {
+    scheduled = false;
+    // A deletion takes room before it gives any back, and the reserve is for cancels.
+    if (!anyDue() || batch.withheld() || !batch.room().atLeast(Room.SHORT)) {
       return;
     }
+    long beganMicros = loop.nowMicros();
     boolean paced = !hurried() || batch.room() != Room.AMPLE;
     long bytes = 0;
     List<Store.Row> blocks = new ArrayList<>();
@@ -134,24 +150,30 @@ public final class Expiry {
       blocks.add(row);
       bytes += block.bytes();
       for (ResultBlock.LaneResults part : block.lanes()) {
-        List<Task> tasks = part.tasks();
+        List<Task> tasks = Lists.transform(part.stored(), StoredResult::task);
         keys.addAll(keysOf(part.lane(), tasks));
         kept.note(part.lane(), tasks, successes);
+      }
+      if (keys.size() >= 2 * STEP_RESULTS) {
+        break;
       }
     }
     if (!blocks.isEmpty()) {
       stepping = true;
       creditBytes -= bytes;
-      if (paced) {
-        restUntilAgeMs =
-            Math.max(restUntilAgeMs, state.ageMs + pace.restMsAfter(bytes, batch.room()));
-      }
+      long restMs = paced ? pace.restMsAfter(bytes, batch.room()) : 0;
       // These rows are long out of every cache, and nothing else writes those of a finished task.
       batch.fetch(
           keys,
           rows -> {
             kept.keep(successes, state.firstBlock);
             delete(blocks, rows);
+            batch.afterCommit(
+                () -> {
+                  stepping = false;
+                  long tookMicros = loop.nowMicros() - beganMicros;
+                  stepAfter(paced ? Math.max(restMs, pace.restMsAfterWork(tookMicros)) : 0);
+                });
           });
     }
   }
@@ -172,12 +194,5 @@ public final class Expiry {
     blocks.forEach(batch::delete);
     state.firstBlock += blocks.size();
     state.lastExpired = Codec.PLAIN.decode(blocks.getLast().value(), ResultBlock.class).mark();
-    batch.afterCommit(
-        () -> {
-          stepping = false;
-          if (hurried()) {
-            step();
-          }
-        });
   }
 }

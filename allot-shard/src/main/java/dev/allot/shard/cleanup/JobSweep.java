@@ -7,6 +7,7 @@ import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.OldRows;
@@ -18,7 +19,7 @@ import java.util.List;
  */
 final class JobSweep {
   private static final int STEP_BYTES = 128 << 10;
-  private static final int STEP_ROWS = 1_000;
+  private static final int STEP_ROWS = 250;
   private static final int RESTS_PER_SWEEP = 20;
 
   private final ShardState state;
@@ -27,6 +28,7 @@ final class JobSweep {
   private final JobReports reports;
   private final OldRows oldRows;
   private final KeptRows kept;
+  private final Pace.Sweep paced;
   private byte[] from = firstQueue();
   private boolean countsRead;
   private long sweptToBlock;
@@ -39,7 +41,9 @@ final class JobSweep {
       JobRows jobs,
       JobReports reports,
       OldRows oldRows,
-      KeptRows kept) {
+      KeptRows kept,
+      Pace pace) {
+    paced = pace.sweep();
     this.kept = kept;
     this.state = state;
     this.batch = batch;
@@ -59,6 +63,10 @@ final class JobSweep {
       sweptToBlock = state.firstBlock;
       jobs.anyOutlastResults = false;
     }
+    paced.stepUnlessResting(() -> step(leastRestMs, longestRestMs));
+  }
+
+  private void step(long leastRestMs, long longestRestMs) {
     countsRead = countsRead || (!readPage() && !oldRows.sweepSomeLists());
     if (countsRead && !kept.sweepSome()) {
       countsRead = false;

@@ -13,6 +13,7 @@ import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class JobHome {
   private final ShardState state;
   private final JobMail mail;
   private final GapChecks checks;
+  private final Pace.Sweep paced;
 
   private long retentionMs = Long.MAX_VALUE;
   private long sweptAtAgeMs;
@@ -48,7 +50,9 @@ public final class JobHome {
       JobNotices notices,
       int shardCount,
       Runnable flush,
+      Pace pace,
       Loop loop) {
+    paced = pace.sweep();
     this.state = state;
     this.mail = mail;
     records = new RecordStore(state, batch, mail, notices, shardCount, flush, loop);
@@ -195,22 +199,26 @@ public final class JobHome {
     // It goes by the shard's age, so that new owners neither repeat it nor put it off.
     long everyMs = Math.max(1, retentionMs / SWEEPS_PER_RETENTION);
     if (sweepFrom != null || state.ageMs / everyMs > sweptAtAgeMs / everyMs) {
-      sweptAtAgeMs = state.ageMs;
-      sweepFrom =
-          visit(
-              sweepFrom,
-              record -> {
-                if (record.ref.livesIn(state.lanes)) {
-                  if (record.followers > 0 && record.over() && resultsAreGone(record)) {
-                    // A letter that came late may have left the row of a taker that has ended.
-                    mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
-                  }
-                  expireIfDue(record);
-                } else {
-                  records.delete(record);
-                }
-              });
+      paced.stepUnlessResting(this::sweepOn);
     }
+  }
+
+  private void sweepOn() {
+    sweptAtAgeMs = state.ageMs;
+    sweepFrom =
+        visit(
+            sweepFrom,
+            record -> {
+              if (record.ref.livesIn(state.lanes)) {
+                if (record.followers > 0 && record.over() && resultsAreGone(record)) {
+                  // A letter that came late may have left the row of a taker that has ended.
+                  mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));
+                }
+                expireIfDue(record);
+              } else {
+                records.delete(record);
+              }
+            });
   }
 
   private byte @Nullable [] visit(byte @Nullable [] from, Consumer<JobRecord> action) {

@@ -16,13 +16,45 @@ public final class Pace {
   /** Every shard may take a step at the same moment. */
   private static final int STEPS_PER_MARGIN = 2048;
 
+  /** The letters and writes that a page causes take several times as long as the page. */
+  private static final int WORK_PER_SWEPT = 8;
+
   private final Loop loop;
   private final Store store;
   private double bookedUntilMs = Double.NEGATIVE_INFINITY;
+  private long workBookedUntilMicros = Long.MIN_VALUE;
 
   public Pace(Loop loop, Store store) {
     this.loop = loop;
     this.store = store;
+  }
+
+  /**
+   * Books the time that a step of expiry has taken, and says how long its shard must rest. So a
+   * peer has about one such step under way, and the busier it or its replicas are, the fewer it
+   * takes.
+   */
+  public long restMsAfterWork(long micros) {
+    workBookedUntilMicros = Math.max(workBookedUntilMicros, loop.nowMicros()) + micros;
+    return (workBookedUntilMicros - loop.nowMicros()) / 1000;
+  }
+
+  /** One shard's pass over all its jobs, a page at a time. */
+  public final class Sweep {
+    private long restUntilMs = Long.MIN_VALUE;
+
+    public void stepUnlessResting(Runnable step) {
+      if (loop.nowMs() >= restUntilMs) {
+        long beganMicros = loop.nowMicros();
+        step.run();
+        long tookMicros = loop.nowMicros() - beganMicros;
+        restUntilMs = loop.nowMs() + restMsAfterWork(WORK_PER_SWEPT * tookMicros);
+      }
+    }
+  }
+
+  public Sweep sweep() {
+    return new Sweep();
   }
 
   public long stepBytes() {
