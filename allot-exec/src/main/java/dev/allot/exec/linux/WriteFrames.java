@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
  */
 public final class WriteFrames {
   public static final int HEADER_BYTES = 16;
+  public static final int MOST_BYTES = 64 << 10;
   private static final int POLLOUT = 4;
 
   private ByteBuffer bytes;
@@ -16,11 +17,11 @@ public final class WriteFrames {
     bytes = CallList.allocate(expectedBytes + expectedBytes / 64 + HEADER_BYTES);
   }
 
-  public void add(int descriptor, byte[] from, int length) {
+  public void add(int descriptor, byte[] source, int from, int length) {
     if (bytes.remaining() < HEADER_BYTES + length) {
       bytes = CallList.allocate(2 * (bytes.capacity() + length)).put(bytes.flip());
     }
-    bytes.putInt(descriptor).putInt(POLLOUT).putLong(length).put(from, 0, length);
+    bytes.putInt(descriptor).putInt(POLLOUT).putLong(length).put(source, from, length);
   }
 
   public ByteBuffer finish() {

@@ -1,5 +1,8 @@
 package dev.allot.exec.step;
 
+import java.util.Arrays;
+import java.io.ByteArrayOutputStream;
+import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.allot.exec.linux.Descriptor;
@@ -31,9 +34,7 @@ final class StepOutput {
     final int target;
     private final byte[] label;
     private final boolean alone;
-    private final byte[] held = new byte[WHOLE_BYTES];
-    private int count;
-    private int whole;
+    private byte[] held = new byte[0];
     private boolean inLine;
 
     /** If it is {@code alone}, a part of a line waits for nothing, as in a progress bar. */
@@ -44,44 +45,59 @@ final class StepOutput {
     }
 
     void add(byte[] bytes) {
-      var frames = new WriteFrames(bytes.length + count);
-      for (byte next : bytes) {
-        if (!inLine) {
-          for (byte each : label) {
-            put(each, frames);
-          }
-        }
-        put(next, frames);
-        inLine = next != '\n';
-        whole = inLine ? whole : count;
-      }
-      passOn(alone ? count : whole, frames);
-      enqueue(frames);
-    }
-
-    private void put(byte next, WriteFrames frames) {
-      if (count == WHOLE_BYTES) {
-        passOn(whole > 0 ? whole : count, frames);
-      }
-      held[count++] = next;
-    }
-
-    private void passOn(int length, WriteFrames frames) {
-      if (length > 0) {
-        frames.add(target, held, length);
-        count -= length;
-        System.arraycopy(held, length, held, 0, count);
-        whole = 0;
-      }
+      byte[] more = label.length == 0 ? bytes : labelled(bytes);
+      passOn(held.length == 0 ? more : Bytes.concat(held, more), alone);
     }
 
     void end() {
-      if (inLine && label.length > 0) {
-        add(new byte[] {'\n'});
+      passOn(inLine ? Bytes.concat(held, new byte[] {'\n'}) : held, true);
+    }
+
+    private byte[] labelled(byte[] bytes) {
+      var all = new ByteArrayOutputStream(2 * bytes.length);
+      for (int from = 0, to; from < bytes.length; from = to) {
+        to = endOfLine(bytes, from, bytes.length);
+        if (!inLine) {
+          all.writeBytes(label);
+        }
+        all.write(bytes, from, to - from);
+        inLine = bytes[to - 1] != '\n';
       }
-      var frames = new WriteFrames(count);
-      passOn(count, frames);
+      return all.toByteArray();
+    }
+
+    /** Unless it is to send {@code all}, it holds back the start of a last line. */
+    private void passOn(byte[] bytes, boolean all) {
+      var frames = new WriteFrames(bytes.length);
+      int from = 0;
+      while (from < bytes.length) {
+        int limit = Math.min(bytes.length, from + WHOLE_BYTES);
+        int to = limit;
+        while (to > from && bytes[to - 1] != '\n') {
+          to--;
+        }
+        if (limit == bytes.length && all) {
+          to = limit;
+        } else if (to == from && limit == bytes.length) {
+          break;
+        } else if (to == from) {
+          // Nothing can keep so long a line whole.
+          to = endOfLine(bytes, limit, Math.min(bytes.length, from + WriteFrames.MOST_BYTES));
+        }
+        frames.add(target, bytes, from, to - from);
+        from = to;
+      }
+      held = Arrays.copyOfRange(bytes, from, bytes.length);
       enqueue(frames);
+    }
+
+    private static int endOfLine(byte[] bytes, int from, int limit) {
+      for (int at = from; at < limit; at++) {
+        if (bytes[at] == '\n') {
+          return at + 1;
+        }
+      }
+      return limit;
     }
   }
 
@@ -91,7 +107,7 @@ final class StepOutput {
 
   void close(int target) {
     var frames = new WriteFrames(0);
-    frames.add(target, new byte[0], 0);
+    frames.add(target, new byte[0], 0, 0);
     enqueue(frames);
   }
 
