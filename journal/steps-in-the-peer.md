@@ -35,9 +35,29 @@ So a step has four parts:
 
 `echo >/dev/stderr` in a script emptied its output file. The task's `stdout` option could not be used, as `%N` and an element's `%j` are known only on the peer. A `cat` started by the job's shell would be killed with the leftovers, and its failure would go untold. So the shell opens the files as before, and its last `exec` goes through the same program, which forks the [same relays](output-files-behind-a-pipe.md) and then becomes the script.
 
+## Numbers
+
+Three peers and the job shared four cores of a 32-core VM, whose load was 85 to 125. 0.8.0 and this ran in turn, two or three times, and the counts of lines and bytes were checked. So these are upper bounds, with much noise.
+
+| In a job | 0.8.0 | Now |
+| --- | --- | --- |
+| Sixteen steps at once (9 runs) | 4.5 to 8.5 s | 81 to 341 ms, and 178 at the median |
+| `srun -n1 true` (9 runs) | 288 to 776 ms | 11 to 41 ms |
+| One step of 16 ranks | 532 to 1,548 ms | 58 to 115 ms |
+| Ten million short lines from two ranks | 5.9 to 14.4 s | 0.4 to 0.7 s |
+| 256 MiB from one rank | 0.7 to 2.1 s | 1.1 to 1.4 s |
+| An array of 300 that print one line, on warm peers (6 runs) | 3.1 to 5.5 s | 4.2 to 5.7 s |
+| The peers' CPU time for that array | 4.3 to 7.3 s | 7.4 to 9.7 s |
+
+- **The first draft looked at each byte,** and cut all output into frames of 4 KiB. It took 1.5 to 3.2 s for the 256 MiB, and 1.1 to 1.3 s for the lines. Looking only near each frame's end, and sending a longer line in frames of 64 KiB, gave the figures above.
+- **Every Slurm job pays,** about 8 ms of the peer's CPU here, for the program, the socket and the relay. Those 300 jobs also used 25 to 50 cells, where they had used 12 to 35. The cause was not sought. A cell could keep its program and socket from one job to the next.
+- **`srun` outside a job now gets the optimising compiler,** for AES. Over HTTPS, at a load of 125 to 240, 256 MiB took 4.9 to 11.5 s with it, and 8.4 to 14.9 s without. It was faster in each of four pairs. 1 GiB took 14.4 and 15.0 s, and `allot submit --wait` 12.6 and 16.9 s. The target of 7 s was not shown, and needs a quiet machine.
+
+Also tried by script: an ordinary user's peer, 300 steps at once, 200 ranks, and mixed releases. The commands of 0.8.0 work on these peers. These commands refuse a step on a peer of 0.8.0, as the shell code is gone.
+
 ## What the drawn test found
 
-`DrawnEntriesTest` draws steps and entries against a finish, an early end of the script, a kill, a SIGTERM, the peer's stop, a suspension and a lapse of the lease, in three modes of isolation. Its first run found that an entered command got 137, and not 125, when it was killed with a script's leftovers.
+`DrawnEntriesTest` draws steps and entries against a finish, an early end of the script, a kill, a SIGTERM, the peer's stop, a suspension and a lapse of the lease, which is what parks a task, in three modes of isolation. Its first run found that an entered command got 137, and not 125, when it was killed with a script's leftovers.
 
 ## Costs, and where to go on
 

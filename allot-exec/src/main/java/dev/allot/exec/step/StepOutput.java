@@ -1,17 +1,17 @@
 package dev.allot.exec.step;
 
-import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.primitives.Bytes;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.WriteFrames;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Queue;
 import java.util.Set;
