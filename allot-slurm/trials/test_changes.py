@@ -75,7 +75,8 @@ class Changes(SlurmTestCase):
         job = self.send("-a 1-9%1 -t 5 --wrap 'sleep 900'")
         self.addCleanup(self.ok, f"scancel {job}")
         self.ok(f"scontrol update JobId={job} TimeLimit=1:00:00 ArrayTaskThrottle=3")
-        self.ok(f"scontrol update JobId={job} TimeLimit+=30; scontrol update job {job} TimeLimit=-10")
+        self.ok(f"scontrol update JobId={job} TimeLimit+=30")
+        self.ok(f"scontrol update job {job} TimeLimit=-10")
         listed = f"squeue -h -j {job} -o '%t %l %K' | sort"
         expected = "PD 1:20:00 4-9%3\n" + "".join(f"R 1:20:00 {i}\n" for i in (1, 2, 3))
         self.until(lambda: self.ok(listed) == expected, 30)

@@ -1,0 +1,47 @@
+# Changing a job's limits, naming hosts, and what a kill leaves
+
+**The problem.** Of 999 public job scripts, 35% ask for a day or more, and nobody could extend one that ran. `--exclude` and `--nodelist` were each refused in 2.2%, and Snakemake 9 adds `--exclude` after one lost machine. Nextflow could not retry with more memory, as the peer killed the wrapper that records 137.
+
+Only the chosen options were built. The others were judged by reading.
+
+## A time limit that changes
+
+| Option | Outcome |
+| --- | --- |
+| Rewrite the stored tasks | Its cost grows with the job, and a task's digest has its limit, so a resend would conflict. |
+| Call the worker, as a signal does | It is lost with the call, and a second attempt has the old limit. |
+| Put it in each renewal of allowance | It arrives in the end, but seconds late, and costs every renewal. |
+| **Keep it in the job's control, and send it in a `Check`** | Controls already outlast owners and restores, and checks are already repeated, also by a new owner. |
+
+Any progress used to count as the answer to a check. One that crossed a lost check would have ended the repeats, so progress now names the limit that it knows.
+
+A trap: a run that passes its limit is not charged for the excess, as that is taken for its peer's stall. With a limit that can be lowered, hours of work would have been free for `--time-limit 1s`. So the worker notes what had run when the limit came.
+
+## A limit on running tasks that changes
+
+A queue's key has the limit that it was sent with, and the control overrides that, as it does the priority. A queue that gains a limit brings its running tasks into the count. The issuer may hear of one shard's wishes before another's count, so up to N tasks can start during the call. Closing that gap needs a roll call for each change, and a start a moment before the call has the same effect, so it was left.
+
+The test that draws changes and faults found an older stall. A limited job waits until each of its requests has reached all shards, and the issuer knew that only in memory. If one shard moved and then the issuer did, within 60 s of the request, the sum never came right again, and nothing started for the rest of that minute. The issuer now stores a request as whole.
+
+## Hosts
+
+A host could be a label that every peer gives itself. But a peer with labels is kept for those who need them, and labels cannot exclude. So a shape has the names, and `Shape.fits` is the one place that reads them. There are at most 256, as owners send shapes often.
+
+## A kill for memory
+
+Killing the whole task stays the default, as a script without `set -e` would go on with half its work. `sbatch` asks for `survive_oom`. The result is the same, so such a task can never succeed.
+
+## The line in the output
+
+Only the job's shell knows its file's name, and only the peer knows why it kills.
+
+| Option | Outcome |
+| --- | --- |
+| The wrapper stays as the script's parent | It would have to pass on every signal, and still could not tell a cancel from a time limit. |
+| A helper process in each job | It is killed with the leftovers, as soon as a script exits after its 137. |
+| The peer opens the name, or `/proc/PID/fd/2` | Root would write where a user points it. |
+| **The peer copies a descriptor that is open for appending** | It can write only where the job could, and does so after the last process has gone. It needs Linux 5.6. |
+
+## Not done
+
+Snakemake's plug-in looks in `sacct` for a row with its array's own id, and takes that row's state for every element. Slurm gives that id to the last element. Here it would make `scancel $SLURM_JOB_ID` in that element end the whole array, and would let Snakemake take unfinished elements for done. So the manual names the plug-in's option for `squeue`.
