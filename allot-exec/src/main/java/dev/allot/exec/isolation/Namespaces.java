@@ -232,7 +232,7 @@ public final class Namespaces implements Confinement {
   public boolean vacate(Proxy first) {
     names.remove(files);
     requireNonNull(pids).release();
-    return sharedMemory.isClean(first.pid());
+    return sharedMemory.clear(first.pid());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.exec.mount;
 
+import java.util.List;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.allot.exec.host.Folders;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedMemory {
   private static final Path FOLDER = Path.of("/dev/shm");
   private static final int MODE = 041777;
+  private static final int MOST_REMOVED = 16;
   private static final int HOSTS = CallList.FIRST_FREE;
   private static final int ENTRY = HOSTS + 1;
 
@@ -71,8 +73,11 @@ public final class SharedMemory {
     return foldersOnHost().equals(shared);
   }
 
-  /** Whether the cell with this first process has nothing there that a task left. */
-  public boolean isClean(long firstPid) {
+  /**
+   * Removes a few files that a task left in the cell with this first process, as OpenMP leaves one,
+   * which must not cost a warm interpreter its cell. Answers whether nothing is left.
+   */
+  public boolean clear(long firstPid) {
     if (lastClean != null && lastClean.holds()) {
       return true;
     }
@@ -83,7 +88,11 @@ public final class SharedMemory {
     }
     // A task can leave more names than the peer has memory for.
     try (Stream<Path> entries = Files.list(lastClean.path())) {
-      return entries.limit(shared.size() + 1L).count() == shared.size();
+List<Path> found = entries.limit(shared.size() + MOST_REMOVED + 1L).toList();
+List<Path> left = found.stream().filter(each -> !shared.contains(each.getFileName())).toList();
+if (found.size() - left.size() < shared.size() || left.size() > MOST_REMOVED) { return false; }
+for (Path entry : left) { Files.delete(entry); }
+return true;
     } catch (IOException | UncheckedIOException _) {
       return false;
     }
