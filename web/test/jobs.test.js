@@ -207,3 +207,28 @@ test("a borrower's tasks are shown as slowed: how much, and for whom", async (t)
   await see(page, /Slowed to make way for web: \d+ of the 12 finished tasks listed below/);
   await see(page, "made way for web");
 });
+
+test("a number that is one job's name and another's id offers both", async (t) => {
+  await pool.submit({ ...shell("true"), job: "numbered" });
+  const { id } = (await pool.call("GET", "/v1/jobs?job=numbered")).jobs[0];
+  await pool.submit({ ...shell("true"), job: String(id) });
+  const page = await visit(t);
+  await find(page, String(id));
+  await see(page, `${id} is one job's name, and the id of the job numbered.`);
+});
+
+test("a rerun's tasks keep their items, and signing out forgets the view", async (t) => {
+  const job = `resize-${"long-".repeat(30)}`;
+  await pool.submit(...array(job, 9, (item) => shell(item === 7 ? "false" : "true")));
+  const page = await visit(t);
+  await find(page, job);
+  await see(page, "9 of 9 tasks finished");
+  await pool.call("POST", "/v1/jobs/rerun", { lane: "batch", job, states: ["failed"] });
+  await see(page, "To try them again, rerun that job.");
+  await follow(page, `${job}.rerun-1`);
+  const task = row(page, `${job}.rerun-1:7`);
+  await see(task, "failed");
+  assert.ok(((await task.boundingBox())?.height ?? 0) < 50);
+  await page.getByRole("button", { name: "Sign out" }).click();
+  assert.equal(new URL(page.url()).hash, "");
+});

@@ -68,7 +68,11 @@ function progress(job) {
 function caveat(job) {
   if (job.rerun) {
     const rerun = jobLink({ lane: job.lane, job: job.rerun });
-    return note(rerun, " repeats the tasks that did not succeed, and this job has its state.");
+    return note(
+      rerun,
+      " repeats the tasks that did not succeed, and this job has its state.",
+      job.state === "failed" && " To try them again, rerun that job.",
+    );
   }
   if (job.state === "incomplete") {
     return warning(
@@ -127,6 +131,9 @@ function details(job, readAtMs) {
     "Open parts": few(job.open_parts),
     "Rerun of": jobLink({ lane: job.lane, job: job.rerun_of }),
     Priority: job.priority,
+    "Time limit":
+      job.time_limit_ms === 0 ? "its lane's" : job.time_limit_ms && duration(job.time_limit_ms),
+    "Most at once": job.max_running === 0 ? "no limit" : job.max_running,
     Slowed: !!slowed && amount(slowed) + ofRunning,
     Suspended: !!suspended && amount(suspended) + ofRunning,
     Charged: !!job.charged_ms && slotTime(job.charged_ms),

@@ -74,12 +74,19 @@ export function chartedLanes(lanes) {
 /**
  * @param {Charted} charted
  * @param {Source<Usage>} usage
+ * @param {number} slots the pool's
  */
-export function historyCard(charted, usage) {
+export function historyCard(charted, usage, slots) {
   return card(
     "Slots received",
     [asOf(usage), choice("period", "Period", PERIODS)],
     usage.value ? historyChart(charted, usage.value) : absence(usage),
+    total([...charted.coloured, ...charted.rest]).history.received.some(
+      (some) => some > 1.02 * slots,
+    ) &&
+      note(
+        "This passes the pool's present size. A slowed task that mostly waits loses nothing, and so counts as receiving all its slots.",
+      ),
     usage.value && losses(charted, usage.value),
     leftOut(usage.value?.unreachable_shards),
   );

@@ -28,10 +28,10 @@ export function laneView(sources, pool) {
       pool && !lane && !pool.tree.value && absence(pool.tree),
       pool ? standing(pool, path) : unanswered(),
     ),
+    lane && historyCard(chartedLanes([lane]), usage, pool.status.slots),
+    lane && waitCard(readWaits(sources, path)),
     jobList(sources, { lane: path }),
     taskList(sources, { lane: path }),
-    lane && historyCard(chartedLanes([lane]), usage),
-    lane && waitCard(readWaits(sources, path)),
   ];
 }
 

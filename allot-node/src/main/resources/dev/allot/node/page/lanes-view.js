@@ -12,8 +12,10 @@ import {
   filterBox,
   leftOut,
   matcher,
+  note,
   table,
   unanswered,
+  withCode,
 } from "./parts.js";
 import { standing } from "./standing.js";
 import { readWaits, waitCard } from "./wait-chart.js";
@@ -61,7 +63,7 @@ export function lanesView(sources, pool) {
   const roots = buildTree(pool, usage.value, waits.value);
   const charted = chartedLanes(roots);
   return [
-    historyCard(charted, usage),
+    historyCard(charted, usage, pool.status.slots),
     card(
       "Weight tree",
       [
@@ -83,6 +85,13 @@ export function lanesView(sources, pool) {
           )
         : absence(pool.tree),
       leftOut(waits.value?.unreachable_shards),
+      !!pool.tree.value &&
+        !pool.tree.value.partial &&
+        note(
+          ...withCode(
+            "An admin changes weights in the lane file, and runs `allot lanes apply FILE`.",
+          ),
+        ),
     ),
     waitCard(waits),
   ];

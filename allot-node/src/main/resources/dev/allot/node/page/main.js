@@ -173,6 +173,9 @@ document.addEventListener("input", ({ target }) => take(target));
 document.addEventListener("click", ({ target, detail: clicks }) => {
   const button = target instanceof Element ? target.closest("button") : null;
   if (button?.id === "sign-out") {
+    // Whoever signs in next must not get this user's views and filters.
+    Object.keys(addresses).forEach((name) => delete addresses[name]);
+    history.replaceState(null, "", location.pathname);
     signOut("");
     changed();
   } else if (button?.name) {

@@ -66,7 +66,11 @@ export function warning(...text) {
  * @param {Child} text
  */
 export function link(address, text) {
-  return html("a", { href: `#${query(address)}` }, text);
+  return html(
+    "a",
+    { href: `#${query(address)}`, title: typeof text === "string" && text.length > 12 && text },
+    text,
+  );
 }
 
 /** @param {string} lane */

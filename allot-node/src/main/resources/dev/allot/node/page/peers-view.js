@@ -104,6 +104,11 @@ export function peersView(sources, pool) {
         first: FIRST_ROWS,
         none: "No peer matches.",
       }),
+      note(
+        ...withCode(
+          "An admin keeps new tasks off a machine with `allot cordon HOST`, and undoes that with `allot uncordon HOST`.",
+        ),
+      ),
     ),
     card("Shards", [asOf(pool?.source)], status ? shards(status.shards, peers) : unanswered()),
   ];

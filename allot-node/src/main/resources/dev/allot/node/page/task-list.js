@@ -94,7 +94,13 @@ const clipped = (text = "") => html("div", { title: text }, text.replaceAll("\n"
  */
 function columns({ job }, readAtMs) {
   /** @param {Task} task */
-  const name = ({ id, key, job }) => (job && key?.startsWith(`${job}:`) ? key : id);
+  const name = ({ id, key, job, position }) => {
+    const own = job && key?.startsWith(`${job}:`) ? key : id;
+    // A rerun's keys have the ids of the tasks that they repeat.
+    return position !== undefined && own.startsWith(`${job}:`) && /:\w+-\w+-\w+$/.test(own)
+      ? `${job}:${position}`
+      : own;
+  };
   /** @type {Column<Task>[]} */
   const where = [
     { title: "Lane", class: "extra", cell: (task) => parts.laneLink(task.lane) },

@@ -1,13 +1,13 @@
 // One task: why it waits, what has happened to it, and what it printed.
 
-import { setting } from "./address.js";
+import { query, setting } from "./address.js";
 import { get, Refusal } from "./api.js";
 import { taskActions } from "./changes.js";
 import { html } from "./dom.js";
 import { counted, duration, few, memory, moment, percent, since, slotTime } from "./format.js";
 import { readJobs } from "./job-list.js";
 import { outputCard } from "./output.js";
-import { absence, asOf, card, facts, jobLink, laneLink, note } from "./parts.js";
+import { absence, asOf, card, facts, jobLink, laneLink, link, note } from "./parts.js";
 import { taskBadge } from "./task-list.js";
 
 /** @import {Explanation, Job, Result, Task, View} from "./types.js" */
@@ -150,23 +150,24 @@ function event(title, detail) {
  */
 function lookAmongJobs(sources, name) {
   const named = readJobs(sources, { job: name });
-  if (named.value?.jobs.length) {
-    location.replace(`#${new URLSearchParams({ job: name })}`);
-    return note("Loading…");
+  /** @type {Source<Job> | undefined} */
+  const byId = /^\d+$/.test(name) ? sources.read(`jobs/${name}`, { everyMs: Infinity }) : undefined;
+  const unread = [named, byId].find((each) => each && !each.value && !each.refusal);
+  if (unread) {
+    return absence(unread);
   }
-  if (!named.value && !named.refusal) {
-    return absence(named);
+  const [withName] = named.value?.jobs ?? [];
+  const withId = byId?.value;
+  if (withName && withId && withId.job !== name) {
+    const first = link({ job: name }, "one job's name");
+    return note(`${name} is `, first, ", and the id of the job ", jobLink(withId), ".");
   }
-  if (!/^\d+$/.test(name)) {
+  const place = withName ? { job: name } : withId && { job: withId.job, lane: withId.lane };
+  if (!place) {
     return null;
   }
-  /** @type {Source<Job>} */
-  const byId = sources.read(`jobs/${name}`, { everyMs: Infinity });
-  if (byId.value) {
-    location.replace(`#${new URLSearchParams({ job: byId.value.job, lane: byId.value.lane })}`);
-    return note("Loading…");
-  }
-  return byId.refusal ? null : absence(byId);
+  location.replace(`#${query(place)}`);
+  return note("Loading…");
 }
 
 /**
@@ -175,6 +176,6 @@ function lookAmongJobs(sources, name) {
  */
 function noSuchTask(source, name) {
   const href = `#jobs&${new URLSearchParams({ filter: name })}`;
-  const link = html("a", { href }, "List the jobs that have it in their names");
-  return [absence(source), html("p", {}, "No job has exactly that name. ", link, ".")];
+  const list = html("a", { href }, "List the jobs that have it in their names");
+  return [absence(source), html("p", {}, "No job has exactly that name. ", list, ".")];
 }

@@ -185,6 +185,7 @@ export interface Task {
   job?: string;
   state: string;
   accepted_at_ms: number;
+  position?: number;
   attempts: number;
   suspended?: boolean;
   speed?: number;
@@ -230,6 +231,8 @@ export interface Job {
   skipped?: number;
   held?: number;
   on_hold?: boolean;
+  time_limit_ms?: number;
+  max_running?: number;
   priority?: number;
 }
 
