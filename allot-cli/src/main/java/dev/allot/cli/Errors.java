@@ -1,5 +1,6 @@
 package dev.allot.cli;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -37,9 +38,15 @@ final class Errors {
           Map.entry("--gres", "--device"),
           Map.entry("--job-name", "--job"),
           Map.entry("--no-requeue", "--at-most-once"),
+Map.entry("--mail-type", "--notify-on"),
+Map.entry("--mail-user", "--notify"),
+Map.entry("--nodelist", "--host"),
+Map.entry("--exclude", "--exclude-host"),
           Map.entry("--open-mode", "--append"),
           Map.entry("--output", "--stdout"),
           Map.entry("--partition", "--needs"));
+
+private static final List<String> LOOKING = List.of("top", "ps", "ls", "list");
 
   private Errors() {}
 
@@ -54,6 +61,9 @@ final class Errors {
     String ours = SLURM_OPTIONS.get(option);
     if (ours != null && command.getCommandSpec().findOption(ours) != null) {
       err.println("For Slurm's " + option + ", use " + ours + ".");
+    } else if (command.getParent() == null && LOOKING.contains(option)) {
+      // By spelling, these would be offered `allot stop`.
+      err.println("To see what runs, use `allot queue` or `allot status`.");
     } else {
       UnmatchedArgumentException.printSuggestions(mistake, err);
     }

@@ -22,6 +22,7 @@ class UsageTest {
       textBlock =
           """
           statsu                                     | Did you mean: allot status
+          top                                        | use `allot queue`
           status                                     | allot up
           submit --lane a --notify ann -- true       | --notify needs --job
           submit --lane a                            | either a command

@@ -16,10 +16,10 @@ class LabUsageTest {
   @TempDir Path home;
 
   @ParameterizedTest
-  @ValueSource(strings = {"--help", "completion"})
-  void theLabsCommandsAreListedWithTheOthers(String command) {
-    assertThat(new Shell(home).ok(command))
-        .contains("submit", "bench-judge", "bench-commands", "sim", "swarm");
+  @ValueSource(strings = {"bench-judge", "bench-commands", "sim", "swarm"})
+  void theLabsCommandsHaveHelpButAreNotListedForUsers(String command) {
+    assertThat(new Shell(home).ok(command + " --help")).startsWith("Usage: allot " + command);
+    assertThat(new Shell(home).ok("--help")).contains("  submit ").doesNotContain("  " + command + " ");
   }
 
   @Test

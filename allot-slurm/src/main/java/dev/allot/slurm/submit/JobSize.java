@@ -31,7 +31,7 @@ record JobSize(
   private static final Pattern MEMORY =
       Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d{1,6})?)(?:([kmgt])(?:i?b)?)?");
   private static final Pattern GRES =
-      Pattern.compile("(?:gres[:/])?(\\w+)(?::(?!\\d+$)([^:]+))?(?::(\\d{1,4}))?");
+      Pattern.compile("(?:gres[:/])?(\\w+)(?::(?![\\d.]+$)([^:]+))?(?::(\\d{1,4}))?");
 
   static JobSize of(SlurmOptions options) {
     String nodes = options.value("nodes").orElse("1");
