@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+import unittest
 from pathlib import Path
 
 from slurm_pool import SlurmTestCase
@@ -87,3 +88,8 @@ class Changes(SlurmTestCase):
         self.assertIn("Invalid node name", self.fails("sbatch -w other --wrap true"))
         self.assertIn("not available", self.fails("sbatch -x $HOSTNAME --wrap true"))
         self.assertIn("not available", self.fails("sbatch --mem=50T --wrap true"))
+
+    @unittest.expectedFailure
+    def test_sacct_lists_an_arrays_own_id_as_snakemake_9_expects(self) -> None:
+        job = self.send("-W -a 1-2 --wrap true")
+        self.assertIn(job, self.ok(f"sacct -XnP -j {job} -o JobIdRaw").split())

@@ -1,6 +1,5 @@
 package dev.allot.cli;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -38,15 +38,15 @@ final class Errors {
           Map.entry("--gres", "--device"),
           Map.entry("--job-name", "--job"),
           Map.entry("--no-requeue", "--at-most-once"),
-Map.entry("--mail-type", "--notify-on"),
-Map.entry("--mail-user", "--notify"),
-Map.entry("--nodelist", "--host"),
-Map.entry("--exclude", "--exclude-host"),
+          Map.entry("--mail-type", "--notify-on"),
+          Map.entry("--mail-user", "--notify"),
+          Map.entry("--nodelist", "--host"),
+          Map.entry("--exclude", "--exclude-host"),
           Map.entry("--open-mode", "--append"),
           Map.entry("--output", "--stdout"),
           Map.entry("--partition", "--needs"));
 
-private static final List<String> LOOKING = List.of("top", "ps", "ls", "list");
+  private static final List<String> LOOKING = List.of("top", "ps", "ls", "list");
 
   private Errors() {}
 

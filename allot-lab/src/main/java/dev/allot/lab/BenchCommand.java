@@ -25,7 +25,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
-    name = "bench", hidden = true,
+    name = "bench",
+    hidden = true,
     description = "Run a workload file on real peer processes, and check the promises.")
 public final class BenchCommand extends WorkloadCommand {
   @Mixin final SeededWorkload source = new SeededWorkload();

@@ -11,7 +11,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
-    name = "bench-commands", hidden = true,
+    name = "bench-commands",
+    hidden = true,
     description = "Measure real commands' start wait and rate on an idle local pool.")
 public final class BenchCommandsCommand extends ReportCommand<CommandBenchmark.Figures> {
   @Option(

@@ -8,7 +8,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    name = "bench-judge", hidden = true,
+    name = "bench-judge",
+    hidden = true,
     description = "Judge a run of `allot bench --url`, once the peers' records are gathered.")
 public final class BenchJudgeCommand extends WorkloadCommand {
   @Parameters(index = "0", paramLabel = "HISTORY", description = "The file that the bench saved.")

@@ -8,7 +8,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "sim", hidden = true, description = "Run a workload file on the peer's code in simulated time.")
+@Command(
+    name = "sim",
+    hidden = true,
+    description = "Run a workload file on the peer's code in simulated time.")
 public final class SimCommand extends WorkloadCommand {
   @Mixin final SeededWorkload source = new SeededWorkload();
 

@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    name = "sim-waits", hidden = true,
+    name = "sim-waits",
+    hidden = true,
     description = "Simulate workload files, and print a table of their start waits through faults.")
 public final class SimWaitsCommand extends Subcommand {
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "The workloads.")

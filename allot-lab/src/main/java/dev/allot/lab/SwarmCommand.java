@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
-    name = "swarm", hidden = true,
+    name = "swarm",
+    hidden = true,
     description = "Check the promises on simulated pools under random faults or workloads.")
 public final class SwarmCommand extends Subcommand {
 

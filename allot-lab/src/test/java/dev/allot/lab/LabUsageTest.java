@@ -19,7 +19,9 @@ class LabUsageTest {
   @ValueSource(strings = {"bench-judge", "bench-commands", "sim", "swarm"})
   void theLabsCommandsHaveHelpButAreNotListedForUsers(String command) {
     assertThat(new Shell(home).ok(command + " --help")).startsWith("Usage: allot " + command);
-    assertThat(new Shell(home).ok("--help")).contains("  submit ").doesNotContain("  " + command + " ");
+    assertThat(new Shell(home).ok("--help"))
+        .contains("  submit ")
+        .doesNotContain("  " + command + " ");
   }
 
   @Test

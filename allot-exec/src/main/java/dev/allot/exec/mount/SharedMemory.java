@@ -1,6 +1,5 @@
 package dev.allot.exec.mount;
 
-import java.util.List;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.allot.exec.host.Folders;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -88,11 +88,16 @@ public final class SharedMemory {
     }
     // A task can leave more names than the peer has memory for.
     try (Stream<Path> entries = Files.list(lastClean.path())) {
-List<Path> found = entries.limit(shared.size() + MOST_REMOVED + 1L).toList();
-List<Path> left = found.stream().filter(each -> !shared.contains(each.getFileName())).toList();
-if (found.size() - left.size() < shared.size() || left.size() > MOST_REMOVED) { return false; }
-for (Path entry : left) { Files.delete(entry); }
-return true;
+      List<Path> found = entries.limit(shared.size() + MOST_REMOVED + 1L).toList();
+      List<Path> left =
+          found.stream().filter(each -> !shared.contains(each.getFileName())).toList();
+      if (found.size() - left.size() < shared.size() || left.size() > MOST_REMOVED) {
+        return false;
+      }
+      for (Path entry : left) {
+        Files.delete(entry);
+      }
+      return true;
     } catch (IOException | UncheckedIOException _) {
       return false;
     }
