@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from allot import _environment, _globals, _pickler
+from allot import _annotations, _environment, _globals, _pickler
 from allot._changed_modules import refuse_changes
 from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
@@ -26,11 +26,13 @@ from allot._preload import module_of
 from allot._shared_arrays import SharedArrays
 
 cloudpickle.register_pickle_by_value(_pickler)
+cloudpickle.register_pickle_by_value(_annotations)
 cloudpickle.register_pickle_by_value(_globals)
 
 # Globals that a call does not name may well be unused, so they must not make it too large.
 _UNNAMED_GLOBALS_BYTES = 150_000
 _MOST_SHARED_CLASSES = 16
+_HELPERS = _pickler.__name__, _annotations.__name__
 _CODE = type, FunctionType, _pickler.CACHED
 
 
@@ -148,7 +150,7 @@ class _DefinitionError(Exception):
     """An argument has a function or class that must travel in one pickle with the call's own."""
 
 
-class _ArgumentPickler(_pickler.ReferringPickler):
+class _ArgumentPickler(_annotations.AnnotationsPickler, _pickler.ReferringPickler):
     def __init__(self, file: object, definitions: list[type], draws: Callable[[Any], bool]) -> None:
         super().__init__(file, definitions)
         self._draws = draws
@@ -190,7 +192,7 @@ def _after(first: object, value: object) -> object:
     return _pickler.Step(operator.getitem, (first, value), 1)
 
 
-class _CallPickler(_pickler.Pickler):
+class _CallPickler(_annotations.AnnotationsPickler):
     def __init__(self, file: object, generators: Generators, arrays: SharedArrays) -> None:
         super().__init__(file)
         self.definitions: list[type] = []
@@ -355,7 +357,7 @@ class _Scales(io.BytesIO):
         return super().write(data)
 
 
-class _TrialPickler(_pickler.Pickler):
+class _TrialPickler(_annotations.AnnotationsPickler):
     def __init__(self, file: object, private: _environment.Values) -> None:
         super().__init__(file)
         self._private = private
@@ -371,7 +373,7 @@ class _TrialPickler(_pickler.Pickler):
             return getattr, (os, name)
         if isinstance(value, (ModuleType, type, FunctionType)):
             module = value.__name__ if isinstance(value, ModuleType) else str(value.__module__)
-            travels = isinstance(value, FunctionType) and module == _pickler.__name__
+            travels = isinstance(value, FunctionType) and module in _HELPERS
             if module.partition(".")[0] == "allot" and not travels:
                 raise pickle.PicklingError("a peer need not have the allot package")
         return super().reducer_override(value)

@@ -29,6 +29,7 @@ from allot.model import AllotError, Task, TaskRequest, is_cut
 _MAX_TASK_BYTES = 256 << 10
 # For a task's digests, and the pickle around its parcel.
 _ENVELOPE_BYTES = 300
+_AFTER_THE_CALL = "allot: the call has ended, so its threads end too"
 _LONGEST_DURABLE_LINE = len(base64.b64encode(bytes(_parcel.DURABLE_BYTES)))
 _FOLDER_ADVICE = "the pool has no file store, so give the Executor a shared_folder"
 _PROGRAM_DIGEST = hashlib.sha256(_program.SOURCE).hexdigest()
@@ -196,6 +197,10 @@ class Caller:
             raise
         except Exception as error:
             raise _not_loaded(where, error) from error
+        # A call that raised has printed its traceback too, which its future has.
+        if result.exit_code == 0 and result.stderr:
+            with suppress(Exception):
+                print(result.stderr.partition(_AFTER_THE_CALL)[0], end="", file=sys.stderr)
         each = zip(items[::2], items[1::2], call.definitions, strict=False)
         return ChunkOutcome([_load(where, *one) for one in each], int(bytes(fitting)))
 

@@ -29,11 +29,12 @@ _NAME_CHARS = 100
 class Executor(futures.Executor):
     """Runs each call, or each chunk of a `map`, as one task in a process of its own.
 
-    `tasks` is a lane, or a request with no command whose other fields every task gets. The tasks
-    form a new job, whose name is in `job` and begins with the request's. `python` must be this
-    version of Python on every peer, with cloudpickle and the libraries that the calls import. The
-    program's own modules go through the pool's file store. So do calls and outcomes that are too
-    large for a task, unless there is a `shared_folder` for them.
+    `tasks` is a lane, or a request with no command whose other fields every task gets. A token
+    for one lane needs none. The tasks form a new job, whose name is in `job` and begins with the
+    request's. `python` must be this version of Python on every peer, with cloudpickle and the
+    libraries that the calls import.
+    The program's own modules go through the pool's file store. So do calls and outcomes that are
+    too large for a task, unless there is a `shared_folder` for them.
     After a fork, the child's calls form a job of their own.
     The modules in `preload` are imported once for many calls, so they must bear a fork.
     Each process runs `initializer(*initargs)` before its calls. At most `max_workers` run at once.
@@ -44,7 +45,7 @@ class Executor(futures.Executor):
 
     def __init__(
         self,
-        tasks: str | TaskRequest,
+        tasks: str | TaskRequest | None = None,
         client: Client | None = None,
         *,
         python: str = sys.executable,
@@ -58,6 +59,9 @@ class Executor(futures.Executor):
             from allot._caller import Caller
         except ModuleNotFoundError as error:
             raise ImportError("Executor needs cloudpickle: pip install cloudpickle") from error
+        if tasks is None:
+            client = client or Client()
+            tasks = _only_lane(client)
         template = TaskRequest(tasks) if isinstance(tasks, str) else tasks
         if taken := [name for name in _SET_BY_EXECUTOR if getattr(template, name) is not None]:
             raise ValueError(f"an Executor's tasks cannot be given {', '.join(taken)}")
@@ -200,6 +204,16 @@ def _close_jobs() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_start_afresh)
+
+
+def _only_lane(client: Client) -> str:
+    names, node = [], client.lanes()
+    while lanes := node.get("lanes"):
+        if len(lanes) > 1:
+            raise ValueError("the token has several lanes, so name one, as in Executor('batch')")
+        ((name, node),) = lanes.items()
+        names.append(name)
+    return "/".join(names)
 
 
 def _name(fn: object) -> str:

@@ -83,6 +83,21 @@ class WarmInterpreterTest(SharingTestCase):
         assert result is not None
         return result
 
+    def test_a_file_in_shared_memory_is_removed_and_the_interpreter_stays(self) -> None:
+        def litter() -> tuple[list[str], float]:
+            found = [each.name for each in Path("/dev/shm").glob("litter*")]
+            Path(f"/dev/shm/litter{os.getpid()}").touch()
+            return found, Path(f"/proc/{os.getppid()}").stat().st_ctime
+
+        executor = self.warm()
+        seen = [executor.submit(litter).result(PATIENCE_S) for _ in range(20)]
+        self.assertEqual([found for found, _ in seen], [[]] * 20)
+        self.assertLessEqual(len({server for _, server in seen}), 8)
+
+    def test_a_token_for_one_lane_needs_none_and_prints_are_shown(self) -> None:
+        script = "import allot\nwith allot.Executor() as pool: pool.submit(print, 'hi').result()"
+        self.assertEqual(self.python(script, self.scratch).communicate()[0], "hi\n")
+
     def test_a_call_sees_nothing_that_an_earlier_one_left(self) -> None:
         def look_and_litter() -> Any:
             handler = signal.signal(signal.SIGUSR1, signal.SIG_IGN)

@@ -27,6 +27,39 @@ def run(script: str) -> list[str]:
 
 
 class TravellingClassesTest(unittest.TestCase):
+    @unittest.skipIf(sys.version_info < (3, 14), "annotations are evaluated at once")
+    def test_annotations_that_are_evaluated_late(self) -> None:
+        script = """
+            import dataclasses, typing
+            if typing.TYPE_CHECKING:
+                from decimal import Decimal
+            @dataclasses.dataclass
+            class Node:
+                next: Node | None = None
+            class Price:
+                amount: list[Decimal]
+            def twice(x: Decimal, *, n: int = 2):
+                return x * n if n < 3 else twice(x)
+            call(lambda: (twice(4, n=3), twice.__annotations__, Price.__annotations__))
+            call(lambda: (Node(Node()), Node.__annotations__["next"] == Node | None))
+        """
+        expected = [
+            "(8, {'x': 'Decimal', 'n': 'int'}, {'amount': 'list[Decimal]'})",
+            "(Node(next=Node(next=None)), True)",
+        ]
+        self.assertEqual(run(script), expected)
+
+    @unittest.skipIf(sys.version_info < (3, 12), "there is no type statement")
+    def test_type_statements(self) -> None:
+        script = """
+            type Row = list[int]
+            type Tree[T] = T | list[Tree[T]]
+            def look(row: Row, tree: Tree[int] = 1):
+                return row, Row.__value__, Tree.__value__
+            call(look, [1])
+        """
+        self.assertRegex(run(script)[0], r"^\(\[1\], list\[int\], .*list\[Tree\[.?T\]\]\]?\)$")
+
     def test_sets_that_a_class_refers_to_find_keys_of_that_class(self) -> None:
         script = """
             import dataclasses, enum
