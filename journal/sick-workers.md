@@ -23,7 +23,7 @@ A machine that lacks a mount fails tasks in milliseconds, so it always has free 
 
 | Failed of 600 | 0.8.0 | An earlier patch | The worker judges alone | With track records |
 | --- | --- | --- | --- | --- |
-| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | 15 and 13 | REAL |
+| Real peers, 7 workers of 16 slots | 426, and 333 in another run | 39 | 15 and 13 | 10, in one run on a crowded host |
 | Simulated, by the choice of the sick worker | 504 | | 11 | 9 to 15 |
 
 In the simulator, a worker that fell sick under load failed 9 tasks, and two sick workers together 19. One beside a team that fails everywhere failed 11. Beside tasks of an hour, one failed 25 in ten minutes, as each further trial adds a failure. The target is only just met.
