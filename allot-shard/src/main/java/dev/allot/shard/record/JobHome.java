@@ -98,10 +98,8 @@ public final class JobHome {
       record = records.find(requireNonNull(record.origin));
     }
     // A follower seals its job before it is accepted, and may be slow to say that it follows.
-    if (record != null
-        && record.followers == 0
-        && !record.sealed
-        && question.era() == state.era()) {
+    boolean unfollowed = record != null && record.followers == 0 && !record.sealed;
+    if (unfollowed && question.era() == state.era()) {
       mail.post(shard, new Letter.Drop(question));
     }
   }

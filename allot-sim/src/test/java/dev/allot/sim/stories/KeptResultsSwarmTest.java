@@ -28,7 +28,7 @@ class KeptResultsSwarmTest {
         new Patch(rows, "jobs.countsOf(job).isEmpty() &&", "jobs.tallyOf(job).expired() &&"),
         new Patch(rows, "batch.delete(row);", ""),
         new Patch(rows, "answer.asked().era() == era", "false"),
-        new Patch("shard/record/JobHome", "record.followers == 0 && !record.sealed && ", ""));
+        new Patch("shard/record/JobHome", "unfollowed && question", "question"));
   }
 
   @ParameterizedTest
