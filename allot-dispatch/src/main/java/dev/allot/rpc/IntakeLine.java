@@ -5,7 +5,6 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.model.NewTask;
-import dev.allot.shard.store.CommitWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,10 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One lane's submissions at this peer's {@link Intake}. */
 final class IntakeLine {
-  // A lane is quiet while it keeps to its part of the rate, but for a burst, and has little
-  // unsynced.
-  private static final int QUIET_BURST = 1_000;
-  private static final int QUIET_UNCOMMITTED = 500;
+  // A small call delays nobody, while its lane has little on its way to the disks.
+  private static final int QUIET_CALL = 16;
+  private static final int QUIET_UNCOMMITTED = 100;
 
   final int lane;
 
@@ -43,8 +41,6 @@ final class IntakeLine {
 
   /** By shard, so that one whose disks are slow holds up no other. */
   private final Map<Shard, Deque<Call>> held = new LinkedHashMap<>();
-
-  private double burstLeft = QUIET_BURST;
 
   record CallId(PeerId from, long id) {}
 
@@ -81,28 +77,8 @@ final class IntakeLine {
     }
   }
 
-  boolean quiet() {
-    return heldCost == 0 && burstLeft > 0 && uncommittedCost < QUIET_UNCOMMITTED;
-  }
-
-  /** Whether most of the shards that it has calls for have none of its tasks waiting. */
-  boolean starved() {
-    return 2 * held.keySet().stream().filter(shard -> shard.tasks().waitingIn(lane) == 0).count()
-        > held.size();
-  }
-
-  /** Whether a new line would be the same. */
-  boolean idle() {
-    return bytes == 0 && burstLeft >= QUIET_BURST;
-  }
-
-  void earn(double wholeRateCost) {
-    burstLeft = Math.min(QUIET_BURST, burstLeft + share * wholeRateCost);
-  }
-
-  void admitted(Call call) {
-    uncommittedCost += call.cost();
-    burstLeft = Math.max(burstLeft - call.cost(), -call.cost());
+  boolean quietWith(Call call) {
+    return heldCost == 0 && call.cost() <= QUIET_CALL && uncommittedCost < QUIET_UNCOMMITTED;
   }
 
   void hold(Call call) {
@@ -110,12 +86,12 @@ final class IntakeLine {
     heldCost += call.cost();
   }
 
-  /** The oldest call whose shard's window passes the test. */
-  @Nullable Call next(Predicate<CommitWindow> room) {
+  /** The oldest call whose shard's window has room. */
+  @Nullable Call next() {
     Call oldest = null;
     for (Deque<Call> calls : held.values()) {
       Call first = calls.getFirst();
-      if (room.test(first.shard().tasks().window())
+      if (first.shard().tasks().window().hasRoom()
           && (oldest == null || first.expiresAtMs() < oldest.expiresAtMs())) {
         oldest = first;
       }

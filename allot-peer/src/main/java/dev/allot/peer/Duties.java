@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.shard.Shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -51,6 +52,10 @@ final class Duties {
 
   private final RpcServer rpcServer;
   private final RestoreServer restores;
+  private final ClaimTraffic toWorker;
+  private final ClaimTraffic toOwner;
+  private final PriceQuestions prices;
+  private final boolean large;
 
   Duties(
       Context machine,
@@ -85,6 +90,10 @@ final class Duties {
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
     restores = new RestoreServer(router, this::serve);
+    large = config.slots() >= 64;
+    toWorker = new ClaimTraffic(context.loop());
+    toOwner = new ClaimTraffic(context.loop());
+    prices = new PriceQuestions(context.loop(), worker::receive);
   }
 
   void open(int shard, ShardLog log) {
@@ -141,11 +150,18 @@ final class Duties {
     switch (message) {
       case RoutingMessage routed -> router.receive(from, routed);
       case ClockMessage date -> clock.receive(from, date);
+      case OwnerMessage.Report report -> receiveReport(from, report);
       case OwnerMessage news -> dispatcher.receive(from, news);
       case DispatchMessage news -> dispatcher.receive(from, news);
-      case WorkerMessage.Orders orders -> worker.receive(orders);
+      case WorkerMessage.Orders orders ->
+          toWorker.receive(
+              from,
+              orders.shard(),
+              orders.assignments(),
+              task -> toWorker.churns(task.team().lane()) || (large && !task.standing().modest()),
+              () -> worker.receive(orders));
       case WorkerMessage.Notice notice -> worker.receive(from, notice);
-      case WorkerMessage.AskPrice ask -> worker.receive(from, ask);
+      case WorkerMessage.AskPrice ask -> prices.receive(from, ask);
       case WorkerMessage.Reserve reserve -> worker.receive(reserve);
       case WorkerMessage.Adoption answer -> worker.receive(answer);
       case WorkerMessage.Evict evict -> worker.receive(evict);
@@ -218,6 +234,16 @@ final class Duties {
       }
       default -> throw new IllegalArgumentException("no part takes " + message.getClass());
     }
+  }
+
+  private void receiveReport(PeerId from, OwnerMessage.Report report) {
+    Shard shard = dispatcher.shard(report.shard());
+    toOwner.receive(
+        from,
+        report.shard(),
+        report.outcomes(),
+        outcome -> shard != null && toOwner.churns(shard.tasks().laneOfRun(outcome.task())),
+        () -> dispatcher.receive(from, report));
   }
 
   /**

@@ -48,8 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class Submitter {
   // In the units of NewTask.cost. A large submission is checked and sent in several steps, and in
   // pieces, so that others' tasks get in between.
-  private static final int COST_PER_PIECE = 250;
-  private static final int COST_PER_STEP = 500;
+  private static final int COST_PER_PIECE = Integer.getInteger("x.piece", 100);
+  private static final int COST_PER_SERIAL_PIECE = 250;
+  private static final int COST_PER_STEP = 125;
 
   private static final int KEYS_PER_SEARCH = 1_000;
 
@@ -63,14 +64,14 @@ public final class Submitter {
   private final Router router;
   private final RpcClient rpc;
   private final FreshViews fresh;
-  private final SendWindows windows;
+  private final SendLines lines;
 
   public Submitter(Context context, Router router, RpcClient rpc, FreshViews fresh) {
     this.context = context;
     this.router = router;
     this.rpc = rpc;
     this.fresh = fresh;
-    windows = new SendWindows(context.loop());
+    lines = new SendLines(context.loop(), () -> router.view().poolConfig().lanes());
   }
 
   /**
@@ -89,11 +90,11 @@ public final class Submitter {
       throw ApiException.invalid("array: takes exactly one task");
     } else if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
-    } else if (tasks.isEmpty() || windows.hasRoom(tasks.getFirst().lane())) {
+    } else if (tasks.isEmpty() || lines.hasRoom(tasks.getFirst().lane())) {
       Elements array = batch.array() == null ? null : new Elements(batch, router.view().level());
       new Sending(
               batch, array, caller, rerun, condition, array == null ? reply : Elements.asOne(reply))
-          .check(array == null ? 0 : array.tasks().size() - 1, true);
+          .start(array == null ? 0 : array.tasks().size() - 1);
     } else {
       reply.ok(Submission.refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
     }
@@ -152,14 +153,41 @@ public final class Submitter {
       answers = new Submission[tasks.size()];
       items = new Item[tasks.size()];
       unanswered = tasks.size();
-      windows.sent(window, unanswered);
+      lines.sent(window, unanswered);
       this.reply =
           Reply.of(
               reply::ok,
               error -> {
-                windows.answered(window, tasks.size(), false);
+                lines.answered(window, tasks.size(), false);
                 reply.fail(error);
               });
+    }
+
+    void start(int firstToCheck) {
+      if (tasks.isEmpty()) {
+        check(0, true);
+        return;
+      }
+      lines.begin(
+          window,
+          () -> step(() -> check(firstToCheck, true)),
+          () -> {
+            ApiError error = RpcClient.Failure.OVERLOADED.toError();
+            lines.answered(window, tasks.size(), true);
+            reply.ok(Submission.refusals(tasks, error));
+          });
+    }
+
+    private void later(Runnable work) {
+      lines.goOn(window, () -> step(work));
+    }
+
+    private void step(Runnable work) {
+      try {
+        work.run();
+      } catch (ApiException e) {
+        reply.fail(e.error());
+      }
     }
 
     /** Nothing is sent until every task has passed. */
@@ -190,7 +218,7 @@ public final class Submitter {
     }
 
     private void checkLater(int from, boolean viewWillDoSoFar) {
-      context.loop().afterMicros(0, () -> check(from, viewWillDoSoFar));
+      later(() -> check(from, viewWillDoSoFar));
     }
 
     private void sendUnlessInvalid(View latest) {
@@ -235,7 +263,7 @@ public final class Submitter {
       }
       if (next < tasks.size()) {
         int rest = next;
-        context.loop().afterMicros(0, () -> enter(rest));
+        later(() -> enter(rest));
       } else if (tokenHolds(reply::fail)) {
         jobs().open(visible, router.view().shards().count(), this::begin, this::failUnsent);
       }
@@ -256,7 +284,7 @@ public final class Submitter {
       if (error.code() != ApiError.Code.UNAVAILABLE || tasks.isEmpty()) {
         reply.fail(error);
       } else {
-        windows.answered(window, tasks.size(), false);
+        lines.answered(window, tasks.size(), false);
         reply.ok(Submission.refusals(tasks, error));
       }
     }
@@ -329,7 +357,7 @@ public final class Submitter {
       }
       if (next < places.size()) {
         int rest = next;
-        context.loop().afterMicros(0, () -> send(places, rest));
+        later(() -> send(places, rest));
       } else {
         pieces.forEach(this::dispatch);
         search(lanes, toSearchFor);
@@ -337,7 +365,7 @@ public final class Submitter {
         toSearchFor.clear();
       }
       if (refused > 0 || places.isEmpty()) {
-        windows.answered(window, refused, false);
+        lines.answered(window, refused, false);
         goOn(refused);
       }
     }
@@ -373,7 +401,7 @@ public final class Submitter {
       Piece piece = unsent.computeIfAbsent(shard, _ -> new Piece());
       piece.items.add(item);
       piece.cost += item.cost() + jobs().costOfWaits(item.index());
-      if (piece.cost >= COST_PER_PIECE) {
+      if (piece.cost >= (inOrder.any() ? COST_PER_SERIAL_PIECE : COST_PER_PIECE)) {
         unsent.remove(shard);
         dispatch(shard, piece);
       }
@@ -477,7 +505,7 @@ public final class Submitter {
 
     private void answered(int count, boolean overloaded) {
       if (count > 0) {
-        windows.answered(window, count, overloaded);
+        lines.answered(window, count, overloaded);
         goOn(count);
       }
     }
@@ -488,7 +516,7 @@ public final class Submitter {
         List<Submission> all = Arrays.asList(answers);
         jobs().settle(all, () -> reply.ok(all));
       } else if (unanswered == followers.size()) {
-        context.loop().afterMicros(0, this::sendFollowers);
+        later(this::sendFollowers);
       }
     }
   }

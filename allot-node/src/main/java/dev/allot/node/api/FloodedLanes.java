@@ -11,14 +11,17 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Parsing a flood, and refusing it task by task, would take the cores that the pool is short of. So
- * after a submission is refused for overload, its lane's long ones are refused unread for a moment.
+ * after a submission is refused for overload, its lane's long ones are refused unread, until
+ * one of its others ends and so makes room.
  */
 final class FloodedLanes {
   private static final ApiError OVERLOADED = RpcClient.Failure.OVERLOADED.toError();
   private static final int LONG_BODY_BYTES = 4 << 10;
 
-  /** Some 25 times what it took to parse and refuse. */
-  private static final long PAUSE_NANOS_PER_TASK = 50_000;
+  /** In case it has no others. That is some 250 times what it took to parse and refuse. */
+  private static final long PAUSE_NANOS_PER_TASK = 500_000;
+
+  private static final int MOST_TASKS_COUNTED = 1_000;
 
   private final Map<String, Long> pausedUntilNanos = new ConcurrentHashMap<>();
 
@@ -38,7 +41,10 @@ final class FloodedLanes {
 
   void answered(String lane, List<Submission> answers) {
     if (answers.stream().allMatch(answer -> OVERLOADED.equals(answer.error()))) {
-      pausedUntilNanos.put(lane, System.nanoTime() + PAUSE_NANOS_PER_TASK * answers.size());
+      long pauseNanos = PAUSE_NANOS_PER_TASK * Math.min(answers.size(), MOST_TASKS_COUNTED);
+      pausedUntilNanos.put(lane, System.nanoTime() + pauseNanos);
+    } else {
+      pausedUntilNanos.remove(lane);
     }
   }
 }
