@@ -18,13 +18,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets new tasks into this peer's shards. A quiet lane's go in at once. The rest wait by lane, and
- * go in by weight, as bulk work and no faster than each shard's disks take them ({@link
- * CommitWindow}). Those that have waited too long are refused.
+ * Lets new tasks into this peer's shards, no faster than the loop ({@link AdmissionRate}) and each
+ * shard's disks ({@link CommitWindow}) can take them. A quiet lane's go in at once. The rest wait
+ * by lane and are served by weight, as bulk work, or are refused if they would wait too long.
  */
 final class Intake {
   /** Both are under {@link RpcClient}'s patience, and the first leaves time for the commit. */
@@ -33,7 +34,8 @@ final class Intake {
   private static final long ANSWER_WITHIN_MS = 1_400;
   private static final long LEAST_HOLD_MS = 200;
 
-  private static final long TICK_MS = 50;
+  private static final long TICK_MICROS = 20_000;
+  private static final long IDLE_AFTER_MS = 2_000;
   private static final int MAX_BYTES = 256 << 20;
 
   /** At most, for each unit of a task's cost. */
@@ -45,17 +47,31 @@ final class Intake {
   private final SharedSpace space = new SharedSpace(MAX_BYTES);
   private final Map<Integer, IntakeLine> lines = new LinkedHashMap<>();
   private final Set<IntakeLine> backlogged = new LinkedHashSet<>();
-  private final Map<CallId, Call> uncommitted = new LinkedHashMap<>();
+  private final Map<Shard, Target> targets = new LinkedHashMap<>();
   private final Set<CallId> open = new HashSet<>();
+  private AdmissionRate rate;
   private double virtualTime;
   private boolean ticking;
+  private boolean awaitingCredit;
   private boolean stepDue;
+  private long usedAtMs;
   private long sharedByVersion = -1;
+
+  /** A shard that has lately been sent tasks. */
+  private static final class Target {
+    final Map<CallId, Call> uncommitted = new LinkedHashMap<>();
+    long resultsSeen;
+
+    Target(Shard shard) {
+      resultsSeen = shard.tasks().resultsInTerm();
+    }
+  }
 
   Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards) {
     this.loop = loop;
     this.tree = tree;
     this.shards = shards;
+    rate = new AdmissionRate(loop.nowMicros());
   }
 
   long heldCost() {
@@ -70,12 +86,13 @@ final class Intake {
   /** A call that mixes lanes is one client's, and counts toward the lane of its first task. */
   void submit(CallId id, Shard shard, List<NewTask> tasks, Consumer<Response> reply) {
     startTicking();
+    targets.computeIfAbsent(shard, Target::new);
     IntakeLine line = lineOf(tasks.getFirst().lane());
     long holdMs =
         (long)
             Math.clamp(
                 ANSWER_WITHIN_MS - shard.tasks().window().commitMs(), LEAST_HOLD_MS, MAX_HOLD_MS);
-    if (!space.admits(line.bytes)) {
+    if (!space.admits(line.bytes) || (rate.saturated() && waitMs(line) > holdMs)) {
       reply.accept(new Response.Overloaded());
       return;
     }
@@ -102,35 +119,56 @@ final class Intake {
         });
   }
 
+  private double waitMs(IntakeLine line) {
+    double shares = backlogged.contains(line) ? 0 : line.share;
+    for (IntakeLine each : backlogged) {
+      shares += each.share;
+    }
+    return 1_000 * line.heldCost / (rate.perSecond() * line.share / shares);
+  }
+
   private void advance() {
     if (!stepDue && !backlogged.isEmpty()) {
       stepDue = true;
-      loop.inBulk(
-          this,
+      loop.inBulk(this, this::step);
+    }
+  }
+
+  private void step() {
+    stepDue = false;
+    long waitMicros = rate.microsUntilCredit(loop.nowMicros());
+    if (waitMicros == 0
+        ? admitNext(CommitWindow::hasRoom)
+        : !rate.strict() && admitNext(CommitWindow::light)) {
+      advance();
+    } else if (waitMicros > 0) {
+      awaitCredit(waitMicros);
+    }
+  }
+
+  private void awaitCredit(long waitMicros) {
+    if (!awaitingCredit) {
+      awaitingCredit = true;
+      loop.afterMicros(
+          waitMicros,
           () -> {
-            stepDue = false;
-            if (admitNext()) {
-              advance();
-            }
+            awaitingCredit = false;
+            advance();
           });
     }
   }
 
-  private boolean admitNext() {
-    if (sharedByVersion != tree.get().version()) {
-      sharedByVersion = tree.get().version();
-      IntakeLine.share(lines.values(), tree.get());
-    }
+  private boolean admitNext(Predicate<CommitWindow> room) {
     IntakeLine first = null;
     for (IntakeLine line : backlogged) {
-      if ((first == null || line.startTag < first.startTag) && line.next() != null) {
+      if ((first == null || line.startTag < first.startTag) && line.next(room) != null) {
         first = line;
       }
     }
     if (first == null) {
       return false;
     }
-    Call call = requireNonNull(first.next());
+    Call call = requireNonNull(first.next(room));
     first.remove(call);
     if (first.heldCost == 0) {
       backlogged.remove(first);
@@ -155,15 +193,17 @@ final class Intake {
       call.reply().accept(new Response.NotServed("the lane is being removed"));
       return;
     }
+    Target target = requireNonNull(targets.get(call.shard()));
+    rate.spend(call.cost());
     line.uncommittedCost += call.cost();
-    uncommitted.put(call.id(), call);
+    target.uncommitted.put(call.id(), call);
     call.shard()
         .tasks()
         .submit(
             call.tasks(),
             call.cost(),
             admitted -> {
-              if (uncommitted.remove(call.id()) != null) {
+              if (target.uncommitted.remove(call.id()) != null) {
                 endAdmitted(call);
                 call.reply().accept(new Response.Admissions(admitted));
                 advance();
@@ -191,24 +231,54 @@ final class Intake {
   }
 
   private void startTicking() {
+    usedAtMs = loop.nowMs();
     if (!ticking) {
       ticking = true;
-      loop.afterMs(TICK_MS, this::tick);
+      rate = new AdmissionRate(loop.nowMicros());
+      scheduleTick();
     }
   }
 
-  private void tick() {
-    ticking = false;
+  private void scheduleTick() {
+    long fromMicros = loop.nowMicros();
+    long busyMicros = loop.busyMicros();
+    loop.afterMicros(
+        TICK_MICROS, () -> tick(loop.nowMicros() - fromMicros, loop.busyMicros() - busyMicros));
+  }
+
+  private void tick(long elapsedMicros, long busyMicros) {
+    rate.observe(
+        loop.nowMicros(),
+        elapsedMicros - TICK_MICROS,
+        (double) busyMicros / elapsedMicros,
+        newResults(),
+        backlogged.stream().anyMatch(IntakeLine::starved));
+    if (sharedByVersion != tree.get().version()) {
+      sharedByVersion = tree.get().version();
+      IntakeLine.share(lines.values(), tree.get());
+    }
     dropStaleCalls();
     if (lines.values().removeIf(line -> line.bytes == 0)) {
       sharedByVersion = -1;
     }
-    if (lines.isEmpty()) {
-      virtualTime = 0;
-    } else {
-      startTicking();
+    ticking = !lines.isEmpty() || loop.nowMs() - usedAtMs < IDLE_AFTER_MS;
+    if (ticking) {
+      scheduleTick();
       advance();
+    } else {
+      targets.clear();
+      virtualTime = 0;
     }
+  }
+
+  private long newResults() {
+    long results = 0;
+    for (Map.Entry<Shard, Target> entry : targets.entrySet()) {
+      long seen = entry.getKey().tasks().resultsInTerm();
+      results += seen - entry.getValue().resultsSeen;
+      entry.getValue().resultsSeen = seen;
+    }
+    return results;
   }
 
   /** A closed shard's calls get no answer: their callers send them again to the next owner. */
@@ -223,10 +293,11 @@ final class Intake {
       }
     }
     backlogged.removeIf(line -> line.heldCost == 0);
-    for (Call call : List.copyOf(uncommitted.values())) {
-      if (closed(call.shard())) {
-        uncommitted.remove(call.id());
-        endAdmitted(call);
+    for (Shard shard : List.copyOf(targets.keySet())) {
+      if (closed(shard)) {
+        Target target = requireNonNull(targets.remove(shard));
+        target.uncommitted.values().forEach(this::endAdmitted);
+        target.uncommitted.clear();
       }
     }
   }

@@ -5,6 +5,7 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.model.NewTask;
+import dev.allot.shard.store.CommitWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -81,17 +82,23 @@ final class IntakeLine {
     return heldCost == 0 && call.cost() <= QUIET_CALL && uncommittedCost < QUIET_UNCOMMITTED;
   }
 
+  /** Whether most of the shards that it has calls for have none of its tasks waiting. */
+  boolean starved() {
+    return 2 * held.keySet().stream().filter(shard -> shard.tasks().waitingIn(lane) == 0).count()
+        > held.size();
+  }
+
   void hold(Call call) {
     held.computeIfAbsent(call.shard(), _ -> new ArrayDeque<>()).add(call);
     heldCost += call.cost();
   }
 
-  /** The oldest call whose shard's window has room. */
-  @Nullable Call next() {
+  /** The oldest call whose shard's window passes the test. */
+  @Nullable Call next(Predicate<CommitWindow> room) {
     Call oldest = null;
     for (Deque<Call> calls : held.values()) {
       Call first = calls.getFirst();
-      if (first.shard().tasks().window().hasRoom()
+      if (room.test(first.shard().tasks().window())
           && (oldest == null || first.expiresAtMs() < oldest.expiresAtMs())) {
         oldest = first;
       }

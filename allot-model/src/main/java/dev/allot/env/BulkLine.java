@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  * the slices by start-time fair queueing, on the time that their steps really took.
  */
 public final class BulkLine {
-  static final long SLICE_MICROS = Integer.getInteger("x.slice", 1_000);
+  static final long SLICE_MICROS = 1_000;
 
   /** So that a slice also ends, and owners take turns, where steps take no time. */
   private static final long LEAST_STEP_MICROS = 10;

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Lets other lanes' orders or reports pass those of lanes that churn through short tasks. Thousands
- * of such claims can be on their way at once, and would otherwise be ahead of a task at every hop.
+ * Reads the orders or reports that can wait as bulk work, so that others pass them. A lane that churns
+ * through short tasks has thousands on their way, which would be ahead of any other task at every hop.
  *
- * <p>Churning lanes share one queue, as their shares are steered by the claims that each has in
+ * <p>All that wait share one queue, as lanes' shares are steered by the claims that each has in
  * transit. The messages of one sender about one shard keep their order, since a worker gives back a
  * claim that a later one has overtaken.
  */
@@ -27,7 +27,7 @@ final class ClaimTraffic {
   static final int MOST_HELD = 100_000;
 
   /** New tasks would only lengthen the backlog of a peer that cannot keep up with these. */
-  private static final double WEIGHT = Integer.getInteger("x.weight", 8);
+  private static final double WEIGHT = 8;
 
   private final Loop loop;
   private final Map<Stream, Deque<Runnable>> held = new HashMap<>();
@@ -50,7 +50,7 @@ final class ClaimTraffic {
         tasks.isEmpty()
             ? held.containsKey(stream)
             : tasks.stream().filter(mayWait).toList().size() == tasks.size();
-    if (canWait && heldTasks < MOST_HELD && !Boolean.getBoolean("x.noclaims")) {
+    if (canWait && heldTasks < MOST_HELD) {
       hold(stream, Math.max(1, tasks.size()), read);
       return;
     }

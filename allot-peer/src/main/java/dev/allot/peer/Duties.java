@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class Duties {
   private static final long TELL_URL_MS = 500;
 
+  /** A start takes work for each running task, so a backlog's would keep such a worker for long. */
+  private static final int LARGE_WORKER_SLOTS = 64;
+
   private final Context context;
   private final PoolClock clock;
   final Router router;
@@ -90,7 +93,7 @@ final class Duties {
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
     restores = new RestoreServer(router, this::serve);
-    large = config.slots() >= 64;
+    large = config.slots() >= LARGE_WORKER_SLOTS;
     toWorker = new ClaimTraffic(context.loop());
     toOwner = new ClaimTraffic(context.loop());
     prices = new PriceQuestions(context.loop(), worker::receive);

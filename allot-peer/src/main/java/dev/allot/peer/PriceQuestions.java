@@ -6,13 +6,12 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import dev.allot.task.WorkerMessage.AskPrice;
-import dev.allot.worker.Worker;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Has the {@link Worker} answer deciders' questions as bulk work, fairly by lane. A price takes
+ * Has the worker answer deciders' questions as bulk work, fairly by lane. A price takes
  * work for each running task, and a decider that gets none in time asks again. So a question
  * replaces the one that still waits for its shape, whose answer would be ignored.
  */
@@ -29,7 +28,6 @@ final class PriceQuestions {
   }
 
   void receive(PeerId decider, AskPrice ask) {
-    if (Boolean.getBoolean("x.noprices")) { answer.accept(decider, ask); return; }
     Topic topic = new Topic(decider, ask.bid().lane(), ask.bid().shape());
     if (!latest.containsKey(topic)) {
       loop.inBulk(topic.lane(), () -> answer.accept(decider, requireNonNull(latest.remove(topic))));

@@ -96,6 +96,15 @@ public final class Tasks {
     return window;
   }
 
+  public long waitingIn(int lane) {
+    LanePart lanePart = state.laneParts.get(lane);
+    return lanePart == null ? 0 : lanePart.waiting().waitingTasks();
+  }
+
+  public long resultsInTerm() {
+    return state.resultsInTerm;
+  }
+
   /** Reads no row, and so gives the root for a task that has long since ended. */
   public int laneOfRun(TaskRef task) {
     TaskQueue queue = state.queues.get(task.queue());

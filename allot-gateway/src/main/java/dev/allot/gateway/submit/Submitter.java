@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class Submitter {
   // In the units of NewTask.cost. A large submission is checked and sent in several steps, and in
   // pieces, so that others' tasks get in between.
-  private static final int COST_PER_PIECE = Integer.getInteger("x.piece", 100);
+  private static final int COST_PER_PIECE = 100;
   private static final int COST_PER_SERIAL_PIECE = 250;
   private static final int COST_PER_STEP = 125;
 

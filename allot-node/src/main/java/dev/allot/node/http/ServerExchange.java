@@ -40,6 +40,7 @@ final class ServerExchange {
    */
   private static final int LONG_BYTES = 64 << 10;
 
+  private static final int SLOW_TO_PARSE_BYTES = 8 << 10;
   private static final int LONG_REPLY_ITEMS = 500;
 
   private static final int REST_PARTS = 4;
@@ -318,7 +319,7 @@ final class ServerExchange {
             match.parameters(),
             Bytes.concat(body.toArray(byte[][]::new)),
             head.headers().get(HttpHeaderNames.UPGRADE));
-    Executor parser = bodyBytes > LONG_BYTES ? server.longWork() : Runnable::run;
+    Executor parser = bodyBytes > SLOW_TO_PARSE_BYTES ? server.longWork() : Runnable::run;
     body.clear();
     var _ =
         CompletableFuture.completedFuture(request)

@@ -34,6 +34,10 @@ public final class CommitWindow {
     return uncommitted < window && batch.uncommittedBytes() < MAX_BYTES;
   }
 
+  public boolean light() {
+    return uncommitted < LEAST && hasRoom();
+  }
+
   /** How long an admission has lately taken to commit. */
   public double commitMs() {
     return latestMs;
