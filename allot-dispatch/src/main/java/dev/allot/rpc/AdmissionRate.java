@@ -2,8 +2,8 @@ package dev.allot.rpc;
 
 /**
  * Paces a peer's admissions, so that they take only the time that its loop has left. A loop that
- * runs its timers late, or never rests, is saturated. The rate then falls to that at which tasks finish, as any more
- * would only lengthen the backlog, at the expense of what it waits for.
+ * runs its timers late, or never rests, is saturated. The rate then falls to that at which tasks
+ * finish, as any more would only lengthen the backlog, at the expense of what it waits for.
  */
 final class AdmissionRate {
   // Rates are in the units of NewTask.cost, a second.
@@ -86,11 +86,13 @@ final class AdmissionRate {
   }
 
   /**
-   * Takes in how late a timer ran, and since the last one, for what part of the time the loop was busy and how many tasks have finished.
+   * Takes in how late a timer ran, and since the last one, for what part of the time the loop was
+   * busy and how many tasks have finished.
    *
    * @param starved whether some lane whose tasks are held back has none waiting to start
    */
-  void observe(long nowMicros, long timerLateMicros, double busyPart, long newResults, boolean starved) {
+  void observe(
+      long nowMicros, long timerLateMicros, double busyPart, long newResults, boolean starved) {
     lateMicros += timerLateMicros;
     busyParts += busyPart;
     timers++;
@@ -102,7 +104,10 @@ final class AdmissionRate {
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
       boolean restless = strict() && busyParts > MOST_BUSY_PART * timers;
-      adjust(restless || lateMicros > LATE_MICROS * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
+      adjust(
+          restless || lateMicros > LATE_MICROS * timers,
+          starved,
+          (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
       busyParts = 0;

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Reads the orders or reports that can wait as bulk work, so that others pass them. A lane that churns
- * through short tasks has thousands on their way, which would be ahead of any other task at every hop.
+ * Reads the orders or reports that can wait as bulk work, so that others pass them. A lane that
+ * churns through short tasks has thousands on their way, which would be ahead of any other task at
+ * every hop.
  *
  * <p>All that wait share one queue, as lanes' shares are steered by the claims that each has in
  * transit. The messages of one sender about one shard keep their order, since a worker gives back a

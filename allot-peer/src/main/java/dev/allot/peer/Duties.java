@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.shard.Shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -25,6 +24,7 @@ import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcServer;
+import dev.allot.shard.Shard;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;

@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Has the worker answer deciders' questions as bulk work, fairly by lane. A price takes
- * work for each running task, and a decider that gets none in time asks again. So a question
- * replaces the one that still waits for its shape, whose answer would be ignored.
+ * Has the worker answer deciders' questions as bulk work, fairly by lane. A price takes work for
+ * each running task, and a decider that gets none in time asks again. So a question replaces the
+ * one that still waits for its shape, whose answer would be ignored.
  */
 final class PriceQuestions {
   private final Loop loop;

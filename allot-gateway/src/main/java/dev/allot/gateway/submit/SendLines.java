@@ -1,13 +1,13 @@
 package dev.allot.gateway.submit;
 
-import java.util.function.Supplier;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import dev.allot.lane.LaneTree;
-import dev.allot.lane.Lane;
 import dev.allot.env.Loop;
+import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Each lane's submissions at the peer that received them. Their steps are bulk work, which lanes

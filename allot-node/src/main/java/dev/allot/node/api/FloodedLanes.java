@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Parsing a flood, and refusing it task by task, would take the cores that the pool is short of. So
- * after a submission is refused for overload, its lane's long ones are refused unread, until
- * one of its others ends and so makes room.
+ * after a submission is refused for overload, its lane's long ones are refused unread, until one of
+ * its others ends and so makes room.
  */
 final class FloodedLanes {
   private static final ApiError OVERLOADED = RpcClient.Failure.OVERLOADED.toError();

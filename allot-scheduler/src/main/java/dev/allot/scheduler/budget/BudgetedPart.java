@@ -1,5 +1,7 @@
 package dev.allot.scheduler.budget;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
@@ -294,6 +296,7 @@ public final class BudgetedPart {
     boolean withinBudget =
         now.slots() > 0
             && lines.stream().allMatch(this::covered)
+            && !priorityRose()
             && (lines.isEmpty() || (!now.standing().modest() && toldOfWaiting()))
             && meter.activeSlots().elementSet().stream().allMatch(this::covered)
             && (told == null || told.shapes().stream().allMatch(each -> covered(each.shape())));
@@ -341,6 +344,14 @@ public final class BudgetedPart {
   private void renewRuns(boolean topUps) {
     PartOrder.Budget now = budget();
     renewals.renew(run -> standing(now, run.shape()), topUps, loop.nowMs());
+  }
+
+  /** The lane's other shards would go on spending their budgets on lower priorities. */
+  private boolean priorityRose() {
+    return !lines.isEmpty()
+        && toldOfWaiting()
+        && requireNonNull(told).shapes().stream()
+            .allMatch(each -> each.priority() < lines.getFirst().priority());
   }
 
   private boolean toldOfWaiting() {

@@ -45,6 +45,21 @@ class LaneOrderStoriesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 5, 7, 8, 9, 11})
+  void otherShardsStopRefillingTheirSlotsAsSoonAsAHigherPriorityIsAccepted(int seed) {
+    Stage pool = new Stage(new World(seed), 8, Map.of("a", lane(1)), _ -> {}, peers(4, 4));
+    Random random = new Random(1);
+    pool.submit(
+        Stream.generate(() -> sleep("a", 1 + random.nextInt(10_000))).limit(5_000).toList());
+    pool.world.runForMs(10_000);
+    pool.submit(1, sleep("a", 5_000, 1, 1));
+    long sentAtMs = pool.world.nowMs();
+    pool.world.runForMs(5_000);
+
+    assertThat(pool.runs(run -> run.fromMs() > sentAtMs).getFirst().request().priority()).isOne();
+  }
+
+  @ParameterizedTest
   @CsvSource({"200, 20000, 1", "2000, 60000, 1", "200, 20000, 3", "1000, 20000, 15"})
   void jobsShareTheLanesSlotTimeWhateverTheLengthOfTheirTasks(
       long shortMs, long longMs, int longJobs) {
