@@ -92,9 +92,8 @@ def run(options: argparse.Namespace) -> int:
     job_size = options.job or slots // 5
     trickles = {f"{via}-{n + 1}": via for via in options.via for n in range(TRICKLES_OF_A_KIND)}
     backlogs = phases.weights() if options.phases else dict.fromkeys(BACKLOGS, 1.0)
-    tokens = make_teams(
-        admin, backlogs | dict.fromkeys([*trickles, POLLING], 1.0), job_size / slots
-    )
+    modest = dict.fromkeys(trickles, phases.TRICKLE_WEIGHT if options.phases else 1.0)
+    tokens = make_teams(admin, backlogs | modest | {POLLING: 1.0}, job_size / slots)
 
     began = time.time()
     until = began + options.seconds

@@ -10,6 +10,8 @@ ARRIVE_OVER_S = 8
 # The pool promises shares over ten minutes.
 JUDGED_FROM_S = 600
 MOST_SHARE_ERROR = 0.05
+# With it a trickle is within its sure share on a pool of a hundred slots too.
+TRICKLE_WEIGHT = 8.0
 USUAL_MS = (50, 600_000)
 BRIEF_MS = (50, 30_000)
 
