@@ -109,7 +109,9 @@ def run(options: argparse.Namespace) -> int:
             lengths_ms=partial(phases.lengths_ms, day["quickening"].since, options.scale)
             if day
             else partial(tuple, options.backlog_ms),
-            since=day["surge"].since + random.uniform(0, options.scale * phases.ARRIVE_OVER_S) if day else began,
+            since=day["surge"].since + random.uniform(0, options.scale * phases.ARRIVE_OVER_S)
+            if day
+            else began,
             until=until,
         )
     for lane, via in trickles.items():
