@@ -9,12 +9,14 @@ Neither defence sees a peer that stops for 70 ms in every 100. The sentinels lea
 | Question | Chosen | Not chosen, by reasoning alone |
 | --- | --- | --- |
 | Who judges? | The peer, against its neighbours' median, which beats carry. If all are slow, nobody is. | The sentinels poll each peer only every 2 s, and cannot tell its work from its host. |
-| What shows a stall? | A timer at uneven gaps of up to 100 ms. Its lateness, less the thread's CPU time, is what a message would have waited. The figure is the median of five seconds' worst. | The tick of 250 ms falls into step with a cycle of stalls, and gives four samples a second. |
+| What shows a stall? | A timer at uneven gaps of up to 100 ms. Its lateness, less the thread's CPU time, is what a message would have waited. The figure is what four of five seconds' worst reached. | The tick of 250 ms falls into step with a cycle of stalls, and gives four samples a second. |
 | Is a busy peer slow? | No. Its successor would be as busy. So a processor that is merely slow goes unseen, and so does stolen time that the kernel counts as the thread's. | |
 | What does it give up? | Ownership, clients, workers and pushed tasks. Nothing is copied. | Its seats, unless a set has fewer than three other quick ones. |
 | How does it return? | One shard every 5 s, judged at each. Clients and workers come last. Each relapse doubles the first wait of 10 s. | All at once, which is how it relapsed. |
 
 **Wrong guess:** that a second's quickest sync would tell a slow disk from large writes. A disk whose syncs take anything up to 40 ms always has a quick one, so it was never relieved. The mean is used, less the loop's own work meanwhile.
+
+**Wrong guess:** that the median of five seconds was steady enough. In `QuickTakeoverTest`, a peer drawn at random pauses for 200 ms in each second. Two sound peers were hit three times in five and relieved, which made 65 moves of shards in a minute. Four in five costs a second more to notice a slow peer. The tables below were measured with the median.
 
 ## Simulated
 

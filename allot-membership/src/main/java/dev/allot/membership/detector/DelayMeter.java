@@ -7,8 +7,8 @@ import dev.allot.membership.message.MembershipMessage.Delays;
 import java.util.Arrays;
 
 /**
- * Measures how long a stable peer stalls and syncs. Each figure is the median of the last few
- * seconds, so one pause or one burst of writes does not move it.
+ * Measures how long a stable peer stalls and syncs. Each figure is what four of the last five
+ * seconds reached, so a few pauses or bursts of writes do not move it.
  */
 public final class DelayMeter {
   private static final int SECONDS = 5;
@@ -45,8 +45,8 @@ public final class DelayMeter {
       ms[(int) (count++ % SECONDS)] = sampleMs;
     }
 
-    long medianMs() {
-      return count < SECONDS ? UNKNOWN : Arrays.stream(ms).sorted().toArray()[SECONDS / 2];
+    long steadyMs() {
+      return count < SECONDS ? UNKNOWN : Arrays.stream(ms).sorted().toArray()[1];
     }
   }
 
@@ -75,7 +75,7 @@ public final class DelayMeter {
       } else if (!hasSeats) {
         syncs.count = 0;
       }
-      delays = new Delays(stalls.medianMs(), syncs.medianMs());
+      delays = new Delays(stalls.steadyMs(), syncs.steadyMs());
     } else {
       started = true;
       setTimer();
