@@ -185,7 +185,10 @@ final class SlurmSender {
       return tasks.stream().map(task -> task.toBuilder().surviveOom(null).build()).toList();
     }
     if (refusal.matches("(?s).*notify_(to|on)\\b.*")) {
-      warn.accept("--mail-type is ignored: " + refusal.replaceFirst(".*notify_(to|on): ", ""));
+      // A peer of an earlier release goes on to list all the fields that it knows.
+      warn.accept(
+          "--mail-type is ignored: "
+              + refusal.replaceAll(".*notify_(to|on): |; the fields here.*", ""));
       return tasks.stream()
           .map(task -> task.toBuilder().notifyTo(null).notifyOn(null).build())
           .toList();
