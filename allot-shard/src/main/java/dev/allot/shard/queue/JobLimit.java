@@ -34,6 +34,7 @@ public final class JobLimit {
   private boolean inOrder = true;
   private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
+  private long trimAgainAtMs = Long.MIN_VALUE;
 
   JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable, boolean mayStay) {
     this.placeable = placeable;
@@ -61,8 +62,14 @@ public final class JobLimit {
     turns.left(task);
   }
 
+  /** Whether it may have permits to give back, though none of its queues has changed. */
+  boolean isDueATrim(long nowMs) {
+    return nowMs >= trimAgainAtMs && spare() > 0;
+  }
+
   /** Stops counting on the permits that it has no use for, or no turn. */
   void trim(long nowMs) {
+    trimAgainAtMs = inOrder || nowMs >= turnEndsAtMs ? nowMs + TURN_MS : turnEndsAtMs;
     int most = inOrder ? hadTurns() : nowMs < turnEndsAtMs ? wanted() : inUse;
     permits = Math.min(permits, most);
   }
@@ -70,6 +77,7 @@ public final class JobLimit {
   /** Its permits were given under another limit, so it passes none of them on. */
   void endTurn() {
     turnEndsAtMs = Long.MIN_VALUE;
+    trimAgainAtMs = Long.MIN_VALUE;
   }
 
   /** Takes the answer to a report, which covers those that the report kept. */
@@ -83,6 +91,7 @@ public final class JobLimit {
     int keeps = Math.max(permits, inUse);
     List<JobPermitReport.Turn> next =
         level >= 7 ? turns.ask(queues, this::open, hadTurns() - keeps, limit()) : null;
+    trimAgainAtMs = inOrder == (next != null) ? trimAgainAtMs : Long.MIN_VALUE;
     inOrder = next != null;
     return new JobPermitReport.Part(job, limit(), keeps, Math.max(keeps, wanted()), next);
   }
