@@ -219,8 +219,10 @@ public final class Cancellations {
         sweeps.put(next.getKey(), next.getValue());
       }
     }
-    if (batch.used()) {
+    if (batch.used() && sweeps.isEmpty()) {
       batch.afterCommit(this::sweepOn);
+    } else if (batch.used()) {
+      batch.afterCommit(() -> loop.inBulk("cancels", () -> batch.guarded(this::sweepOn)));
     } else {
       // Even an empty batch would take some of a full disk's reserve.
       long pauseMs =

@@ -172,7 +172,7 @@ public final class Expiry {
                 () -> {
                   stepping = false;
                   long tookMicros = loop.nowMicros() - beganMicros;
-                  stepAfter(paced ? Math.max(restMs, pace.restMsAfterWork(tookMicros)) : 0);
+                  stepAfter(paced ? Math.max(restMs, pace.restMsAfterExpiry(tookMicros)) : 0);
                 });
           });
     }

@@ -22,7 +22,8 @@ public final class Pace {
   private final Loop loop;
   private final Store store;
   private double bookedUntilMs = Double.NEGATIVE_INFINITY;
-  private long workBookedUntilMicros = Long.MIN_VALUE;
+  private long expiryBookedUntilMicros = Long.MIN_VALUE;
+  private long sweepsBookedUntilMicros = Long.MIN_VALUE;
 
   public Pace(Loop loop, Store store) {
     this.loop = loop;
@@ -30,25 +31,26 @@ public final class Pace {
   }
 
   /**
-   * Books the time that a step of expiry has taken, and says how long its shard must rest. So a
-   * peer has about one such step under way, and the busier it or its replicas are, the fewer it
-   * takes.
+   * Books the time that a step of expiry has taken, and says how long its shard must rest. So a peer
+   * has about two such steps under way, and the busier it or its replicas are, the fewer it takes.
    */
-  public long restMsAfterWork(long micros) {
-    workBookedUntilMicros = Math.max(workBookedUntilMicros, loop.nowMicros()) + micros;
-    return (workBookedUntilMicros - loop.nowMicros()) / 1000;
+  public long restMsAfterExpiry(long micros) {
+    expiryBookedUntilMicros = Math.max(expiryBookedUntilMicros, loop.nowMicros()) + micros / 2;
+    return (expiryBookedUntilMicros - loop.nowMicros()) / 1000;
   }
 
-  /** One shard's pass over all its jobs, a page at a time. */
+  /** One shard's pass over all its jobs, a page at a time. All such take turns. */
   public final class Sweep {
-    private long restUntilMs = Long.MIN_VALUE;
+    private long restUntilMicros = Long.MIN_VALUE;
 
     public void stepUnlessResting(Runnable step) {
-      if (loop.nowMs() >= restUntilMs) {
-        long beganMicros = loop.nowMicros();
+      long beganMicros = loop.nowMicros();
+      if (beganMicros >= restUntilMicros) {
         step.run();
-        long tookMicros = loop.nowMicros() - beganMicros;
-        restUntilMs = loop.nowMs() + restMsAfterWork(WORK_PER_SWEPT * tookMicros);
+        sweepsBookedUntilMicros =
+            Math.max(sweepsBookedUntilMicros, beganMicros)
+                + WORK_PER_SWEPT * (loop.nowMicros() - beganMicros);
+        restUntilMicros = sweepsBookedUntilMicros;
       }
     }
   }
