@@ -28,7 +28,7 @@ def jobs(bench: Bench, count: int) -> None:
                 "sleep_ms": 0,
             },
         )
-        while any(job["lane"] != PAUSED for job in bench.jobs(state=OPEN, limit=PAGE)):
+        while any(job["lane"] != PAUSED for job in bench.page(state=OPEN, limit=PAGE)["jobs"]):
             time.sleep(POLL_S)
     with bench.timed(f"a page of {PAGE} jobs", CALLS):
         for _ in range(CALLS):
@@ -39,7 +39,7 @@ def jobs(bench: Bench, count: int) -> None:
             expect("its lanes", {job["lane"] for job in page["jobs"]}, {TEAMS[0]})
     with bench.timed("the unfinished ones", CALLS):
         for _ in range(CALLS):
-            listed = {job["job"] for job in bench.jobs(state=OPEN, limit=PAGE)}
+            listed = {job["job"] for job in bench.page(state=OPEN, limit=PAGE)["jobs"]}
             expect("unfinished jobs", {job for job in listed if job.startswith(run)}, waiting)
     with bench.timed("allot --version"):
         bench.allot("--version")

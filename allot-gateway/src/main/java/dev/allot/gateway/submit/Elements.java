@@ -97,9 +97,16 @@ final class Elements {
   }
 
   /** Answers as for one task, which is stored if every element is, and refused if none is. */
-  static Reply<List<Submission>> asOne(Reply<List<Submission>> reply) {
+  static Reply<List<Submission>> asOne(Reply<List<Submission>> reply, Runnable then) {
     return Reply.of(
-        answers -> reply.ok(List.of(summary(answers))), error -> reply.fail(ofTheTask(error)));
+        answers -> {
+          reply.ok(List.of(summary(answers)));
+          then.run();
+        },
+        error -> {
+          reply.fail(ofTheTask(error));
+          then.run();
+        });
   }
 
   private static Submission summary(List<Submission> answers) {

@@ -11,6 +11,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Context;
+import dev.allot.gateway.call.FairGate;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.gateway.call.NewOptions;
 import dev.allot.gateway.lane.Precondition;
@@ -66,6 +67,9 @@ public final class Submitter {
   private final FreshViews fresh;
   private final SendLines lines;
 
+  /** In elements. An array's request is small, so the bound on requests' bytes misses them. */
+  private final FairGate arrays = new FairGate(6 * TaskRules.MAX_TASKS_PER_CALL);
+
   public Submitter(Context context, Router router, RpcClient rpc, FreshViews fresh) {
     this.context = context;
     this.router = router;
@@ -90,11 +94,16 @@ public final class Submitter {
       throw ApiException.invalid("array: takes exactly one task");
     } else if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
+    } else if (batch.array() != null && lines.hasRoom(tasks.getFirst().lane())) {
+      Elements array = new Elements(batch, router.view().level());
+      arrays.pass(
+          tasks.getFirst().lane(),
+          array.tasks().size(),
+          release ->
+              new Sending(batch, array, caller, rerun, condition, Elements.asOne(reply, release))
+                  .start(array.tasks().size() - 1));
     } else if (tasks.isEmpty() || lines.hasRoom(tasks.getFirst().lane())) {
-      Elements array = batch.array() == null ? null : new Elements(batch, router.view().level());
-      new Sending(
-              batch, array, caller, rerun, condition, array == null ? reply : Elements.asOne(reply))
-          .start(array == null ? 0 : array.tasks().size() - 1);
+      new Sending(batch, null, caller, rerun, condition, reply).start(0);
     } else {
       reply.ok(Submission.refusals(tasks, RpcClient.Failure.OVERLOADED.toError()));
     }

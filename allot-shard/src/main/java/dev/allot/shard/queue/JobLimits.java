@@ -157,7 +157,9 @@ public final class JobLimits {
   public void tick() {
     long nowMs = loop.nowMs();
     for (Issuer issuer : issuers.values()) {
-      issuer.limits.values().stream().filter(limit -> limit.isDueATrim(nowMs)).forEach(this::changed);
+      issuer.limits.values().stream()
+          .filter(limit -> limit.isDueATrim(nowMs))
+          .forEach(this::changed);
       if (issuer.arrivals.expire(loop.nowMs())) {
         issuer.reportSoon();
       }

@@ -31,8 +31,9 @@ public final class Pace {
   }
 
   /**
-   * Books the time that a step of expiry has taken, and says how long its shard must rest. So a peer
-   * has about two such steps under way, and the busier it or its replicas are, the fewer it takes.
+   * Books the time that a step of expiry has taken, and says how long its shard must rest. So a
+   * peer has about two such steps under way, and the busier it or its replicas are, the fewer it
+   * takes.
    */
   public long restMsAfterExpiry(long micros) {
     expiryBookedUntilMicros = Math.max(expiryBookedUntilMicros, loop.nowMicros()) + micros / 2;

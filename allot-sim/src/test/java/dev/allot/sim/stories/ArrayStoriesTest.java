@@ -9,6 +9,7 @@ import dev.allot.api.ArrayIndexes;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
+import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -115,6 +116,23 @@ class ArrayStoriesTest {
 
     assertThat(send(TASK, "1-1000").status()).isEqualTo(Submission.Status.UNKNOWN);
     assertThat(send(TASK, "2000-2100").status()).isEqualTo(Submission.Status.REFUSED);
+  }
+
+  @Test
+  void manyArraysAtOnceTakeTurnsAndAllAreStored() {
+    List<Submission> answers = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      TaskRequest task = TASK.toBuilder().job("j" + i).key("j" + i).env(null).build();
+      var batch = new TaskBatch(List.of(task), null, "1-8000");
+      stage
+          .pool
+          .host(0)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(batch, null, reply), Reply.of(answers::addAll, _ -> {}));
+    }
+
+    assertThat(stage.world.runUntil(() -> answers.size() == 5, 60_000)).isTrue();
+    assertThat(stage.jobs(null)).hasSize(5).allMatch(job -> job.waiting() == 8_000);
   }
 
   @Test
