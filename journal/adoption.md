@@ -18,7 +18,7 @@ The shard **parks** a claim that has run for a minute. The removed worker freeze
 | Adoption needs its lane's permits. | A cap would be exceeded. | `ADOPT_BEYOND_A_CAP`; `ADOPT_WITHOUT_PERMIT` |
 | A parked item keeps its job's permit. | The next item of a `%1` array would run in the middle of it. | `FREE_A_PARKED_ITEMS_TURN` |
 | The wait ends at `lost_after`, or at the run's age. | A dead machine's tasks would wait for longer than the lane allows. | `IGNORE_LOST_AFTER`, `WAIT_FOR_LONGER_THAN_IT_RAN` |
-| A worker that stays out of touch kills its runs. | They would hold memory, GPUs and locks for ever. | `KEEP_A_RUN_FROZEN_FOR_EVER` |
+| A worker kills a run when its shard refuses it, and by no clock. | It would hold memory, GPUs and locks for ever, or an outage of the pool would end it. | `KEEP_A_RUN_FROZEN_FOR_EVER`, `KILL_A_RUN_IN_AN_OUTAGE` |
 | Adoption escrows the past use. | The result would be unpaid, which stops the whole shard. | `ADOPT_WITHOUT_THE_PAST_USE`, in both |
 | A run thaws only on a committed grant. | Two attempts could run at once. | `THAW_BEFORE_THE_ADOPTION`, `ADOPT_BEFORE_THE_COMMIT`; `KEEP_OLD_ALLOWANCE`, `ADOPT_AFTER_TIMEOUT`, `ADOPT_BY_THE_FENCED` |
 | The heir holds outcomes until it is answered. | The shard would acknowledge and drop them. | `REPORT_BEFORE_THE_ADOPTION` |
@@ -47,7 +47,11 @@ These were weighed by reading. Only the choice was built.
 
 **A job's permit while parked.** It was first freed like a cap's, in "Park the long runs of a removed worker, and let its heir adopt them". The limit then held, but the order did not: item 2 of a `%1` array started while item 1 was half done, and item 1 went on after it. People use `%1` for steps that share files, so that is a wrong answer. A retry already keeps its turn through all its attempts, and a parked run now does too. That deleted the code by which an adoption asked its job's issuer. The price is that such an array stands still while it waits, as under Slurm.
 
-**When a worker that stays out of touch kills its runs.** It cannot tell a cut from an outage of the pool, in which nobody is removed and every run could go on. Never killing, as at first, leaves frozen processes with their GPUs and locks for ever. Killing at `lost_after` would make a dead switch cost a whole fleet its week-long runs after five minutes, and with `lost_after: 0` after seconds. Asking whether it hears other peers tells nothing, as a rack may be cut off together, and a dead switch leaves each peer alone. So it keeps a run for `lost_after` or for as long as that had run, whichever is longer, and five minutes more, which covers the slowest removal. An outage then destroys less of a run's work than it has already cost in time. The price is that an outage of over ten minutes now ends young runs, and those that run at most once end as `lost`.
+**Whether a worker that stays out of touch kills its runs.** It cannot tell a cut from an outage of the pool, in which nobody is removed and every run could go on. Asking whether it hears other peers tells nothing, as a rack may be cut off together, and a dead switch leaves each peer alone.
+
+"Keep a parked item's turn, kill forsaken runs, and draw lost_after in the swarm" built a deadline, so that frozen processes would not hold their GPUs and locks for ever. A run was kept for `lost_after` or for as long as it had run, whichever was longer, and five minutes more. That design lost. An outage of over ten minutes killed young runs on the whole fleet, and those that run at most once ended as `lost`, where 0.8.0 had only frozen them. The sign was there to see: `RunCheck` had to be taught that a command may start again with no crash or removal. And the gain was small, as a worker that is out of touch can give its GPUs to nobody else.
+
+So a live worker keeps its runs frozen until the pool says that they are no longer its own. That also goes for a peer that has heard of its removal and cannot join again, which had a deadline of its own. The price is that a lock on a shared file stays held until the machine is back in touch or its peer is stopped, as in 0.8.0.
 
 **Where the worker's disk is kept.** The view forgets a removed worker, so the claim stores its disk and node id from the grant on. That is about 20 bytes for each claim. Claims from before level 7 get them with the first view at that level.
 
@@ -62,7 +66,6 @@ These were weighed by reading. Only the choice was built.
 ## What is left open
 
 - The heir is known by its disk, as all peers share one key. A worker's own credential belongs in `Claim.Custody` once there is one.
-- A peer whose process is stopped for good kills nothing, so its runs stay frozen.
 - To serve a restart of the peer too, no message need change. The successor fills `Orphans` from the cells that it inherits, and the shard lowers `LEAST_RUN_MS` and parks the claims of a peer that restarts on purpose.
 
 ## Wrong guesses

@@ -4,9 +4,9 @@ import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import dev.allot.task.Outcome;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 public final class Orphans {
   private final Loop loop;
   private final Runner runner;
-  private final Map<Execution, Loop.Timer> runs = new LinkedHashMap<>();
+  private final Set<Execution> runs = new LinkedHashSet<>();
   private final List<Ended> ended = new ArrayList<>();
   private boolean vouching;
 
@@ -29,11 +29,11 @@ public final class Orphans {
     this.runner = runner;
   }
 
-  /** Kills it if no worker comes in this time, as no shard waits for longer. */
-  void keep(Execution run, long patienceMs) {
+  /** It sets no deadline, as only the run's shard knows whether that still waits. */
+  void keep(Execution run) {
     run.orphan();
     run.reportTo(this::ended);
-    runs.put(run, loop.afterMs(patienceMs, () -> kill(run)));
+    runs.add(run);
     if (!vouching) {
       vouch();
     }
@@ -58,28 +58,20 @@ public final class Orphans {
   }
 
   private void ended(Execution run, Outcome outcome) {
-    Loop.Timer deadline = runs.remove(run);
-    if (deadline != null) {
-      deadline.cancel();
+    if (runs.remove(run)) {
       keep(run.shard, run.run().withDetails(outcome, run.arrivedAtMs));
-    }
-  }
-
-  private void kill(Execution run) {
-    if (runs.remove(run) != null) {
-      run.run().stop(Outcome.Cause.PEER_STOPPED, "", 0);
     }
   }
 
   /** For a process that will not join again. */
   public void killAll() {
-    List.copyOf(runs.keySet()).forEach(this::kill);
+    List.copyOf(runs).forEach(run -> run.run().stop(Outcome.Cause.PEER_STOPPED, "", 0));
+    runs.clear();
     ended.clear();
   }
 
   void handTo(Consumer<Execution> takeRun, BiConsumer<Integer, Outcome> takeOutcome) {
-    runs.values().forEach(Loop.Timer::cancel);
-    runs.keySet().forEach(takeRun);
+    runs.forEach(takeRun);
     runs.clear();
     ended.forEach(each -> takeOutcome.accept(each.shard(), each.outcome()));
     ended.clear();

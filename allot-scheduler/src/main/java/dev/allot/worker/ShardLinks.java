@@ -112,13 +112,12 @@ final class ShardLinks {
     }
     for (ShardLink link : links.values()) {
       for (Execution run : List.copyOf(link.executions.values())) {
-        long patienceMs = view.poolConfig().lanes().lostAfterMsOf(run.lane());
         if (run.started()
             && !run.run().interrupted()
-            && patienceMs > 0
+            && view.poolConfig().lanes().lostAfterMsOf(run.lane()) > 0
             && loop.nowMs() - run.arrivedAtMs >= OwnerMessage.Orphan.LEAST_RUN_MS) {
           link.executions.remove(run.assignment.claim());
-          orphans.keep(run, patienceMs);
+          orphans.keep(run);
         }
       }
       for (Outcome outcome : link.unrecordedOutcomes()) {

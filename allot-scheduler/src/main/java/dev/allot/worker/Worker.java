@@ -39,9 +39,6 @@ public final class Worker {
   /** An orphan that is not adopted in this time lends its slots, as any paused task does. */
   private static final long ORPHAN_KEEPS_SLOTS_MS = 5_000;
 
-  /** The pool removes a silent peer well within this time. */
-  private static final long REMOVED_WITHIN_MS = 300_000;
-
   /** A decider that asks eight peers for room then seldom misses them all. */
   private static final int HEADROOM_ON_ONE_IN = 4;
 
@@ -69,7 +66,6 @@ public final class Worker {
 
   private long lenderRefusedUntilMs = Long.MIN_VALUE;
   private boolean frozen;
-  private long frozenAtMs;
   private boolean cordoned;
   private boolean draining;
 
@@ -142,7 +138,7 @@ public final class Worker {
       execution.adopt(answer.allowanceMs(), lease);
       pauseOrResume(List.of(execution));
     } else if (execution != null) {
-      kill(execution);
+      stop(execution, Outcome.Cause.PEER_STOPPED, "", 0);
     }
   }
 
@@ -317,7 +313,6 @@ public final class Worker {
     if (lostTouch != frozen) {
       frozen = lostTouch;
       offers.delay.doubt();
-      frozenAtMs = context.loop().nowMs();
       context
           .trace()
           .log(
@@ -335,8 +330,6 @@ public final class Worker {
     pauseOrResume(all);
     if (frozen) {
       lease.renew();
-      all.stream().filter(this::forsaken).forEach(this::kill);
-      all = links.executions();
     }
     startHeld();
     boolean refusedLately = context.loop().nowMs() < lenderRefusedUntilMs;
@@ -351,21 +344,6 @@ public final class Worker {
     }
     links.resend();
     offers.review();
-  }
-
-  /**
-   * Whether no shard can still be waiting for it, if this peer is cut off. It may as well be the
-   * pool that is down, so a run is also kept for as long as it had run.
-   */
-  private boolean forsaken(Execution execution) {
-    long lostAfterMs = router.view().poolConfig().lanes().lostAfterMsOf(execution.lane());
-    long patienceMs = Math.max(lostAfterMs, frozenAtMs - execution.arrivedAtMs);
-    return execution.started()
-        && context.loop().nowMs() - frozenAtMs > patienceMs + REMOVED_WITHIN_MS;
-  }
-
-  private void kill(Execution execution) {
-    stop(execution, Outcome.Cause.PEER_STOPPED, "", 0);
   }
 
   /** Whether it is a borrower that holds more than the room that default limits leave for it. */

@@ -31,9 +31,6 @@ import java.util.Set;
 
 /** Judges each start, change of speed, suspension and resumption of a task as it happens. */
 public final class RunCheck implements Observer {
-  /** A worker that is out of touch keeps any run for this long, frozen. */
-  public static final long FORSAKEN_AFTER_MS = 300_000;
-
   private final SimulatedPool pool;
   private final TaskCheck tasks;
   private final ViewCheck views;
@@ -237,17 +234,9 @@ public final class RunCheck implements Observer {
     return agesMs;
   }
 
-  public void checkNotKeptFrozen(TaskStory story, long sinceMs) {
-    RECOVERY.require(
-        story.runs.stream()
-            .noneMatch(
-                run ->
-                    run.endMicros < 0
-                        && !crashed.contains(run.peer)
-                        && run.suspended()
-                        && run.suspendedAtMicros <= sinceMs * 1000),
-        "%s is kept frozen for ever",
-        story);
+  /** Whether a process that still lives holds a run of it, frozen or not. */
+  public boolean isHeld(TaskStory story) {
+    return story.runs.stream().anyMatch(run -> run.endMicros < 0 && !crashed.contains(run.peer));
   }
 
   public int adoptions() {
@@ -322,9 +311,7 @@ public final class RunCheck implements Observer {
     running.remove(new Attempt(taskId, attempt));
     run.endMicros = pool.world().nowMicros();
     run.stopped = killed;
-    boolean forsaken =
-        run.suspended() && run.endMicros - run.suspendedAtMicros >= FORSAKEN_AFTER_MS * 1000;
-    run.underTaskWait |= forsaken || taskWaitIsOver(run.peer);
+    run.underTaskWait |= taskWaitIsOver(run.peer);
     if (killed && run.underTaskWait) {
       killedByTaskWait.add(new Attempt(taskId, attempt));
     }

@@ -117,16 +117,13 @@ public final class TaskStory {
     PeerId peer;
 
     boolean adopted;
-    long suspendedAtMicros;
 
     long endMicros = -1;
 
     /** It was told to end before it had ended by itself. */
     boolean stopped;
 
-    /**
-     * While it ran, an operator's task wait, or minutes of suspension, allowed its peer to end it.
-     */
+    /** While it ran, an operator's task wait allowed its peer to end it. */
     boolean underTaskWait;
 
     /** It was repeated, and only an eviction can excuse that. */
@@ -145,7 +142,6 @@ public final class TaskStory {
     }
 
     void setSuspended(long nowMicros, boolean suspended) {
-      suspendedAtMicros = nowMicros;
       progress.setPaused(nowMicros, suspended);
       unslowed.setPaused(nowMicros, suspended);
     }

@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static java.util.Objects.requireNonNull;
 
@@ -98,8 +99,8 @@ final class LongRuns {
         Iterables.find(lanes.all(), lane -> lane.open() && lane.path().equals(path)).id());
   }
 
-  /** No shard waits for longer than it may, and the workers kill their runs in the end. */
-  void cutOffForGood(AdoptionCheck adoptions) {
+  /** No shard waits for longer than it may. */
+  void cutOffForLong(AdoptionCheck adoptions) {
     List<Machine> silent = Faults.machines(drawVictims());
     Map<TaskStory, Long> agesMs = runs.agesMsOn(silent);
     agesMs.keySet().retainAll(stories);
@@ -110,13 +111,21 @@ final class LongRuns {
     log.accept("fault: cut off " + silent);
     Fabric.Split split = world.network().split(silent);
     long cutAtMs = world.nowMs();
-    while (world.nowMs() < cutAtMs + patienceMs + RunCheck.FORSAKEN_AFTER_MS + SLACK_MS) {
+    while (world.nowMs() < cutAtMs + patienceMs + 2 * SLACK_MS) {
       world.runForMs(5_000);
       stories.forEach(story -> adoptions.checkWait(story, lostAfterMs(story), world.nowMs()));
     }
-    agesMs.keySet().forEach(story -> runs.checkNotKeptFrozen(story, cutAtMs + SLACK_MS));
     log.accept("undo: cut off " + silent);
     split.heal();
+  }
+
+  /** Nobody can be removed meanwhile, so the workers may give up no run. */
+  void endureAnOutage() {
+    List<Machine> stable = Faults.machines(pool.stableHosts());
+    stable.forEach(Machine::pause);
+    endure(
+        new Faults.Strike("pause " + stable, () -> stable.forEach(Machine::resume)),
+        dice.between(600_000, 900_000));
   }
 
   /** More wait than limits admit, and will take the permits of those that are parked. */
@@ -231,6 +240,10 @@ final class LongRuns {
         pool.await(() -> stories.stream().allMatch(TaskStory::over), DRAIN_MS),
         "long tasks have no result: %s",
         stories.stream().filter(story -> !story.over()).toList());
+    RECOVERY.require(
+        pool.await(() -> stories.stream().noneMatch(runs::isHeld), BRIEF_MS),
+        "runs that were given up are kept frozen: %s",
+        stories.stream().filter(runs::isHeld).toList());
     for (TaskStory story : survivors) {
       Task task = requireNonNull(story.outcome());
       PROGRESS.require(

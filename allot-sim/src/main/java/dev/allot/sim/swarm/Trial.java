@@ -316,7 +316,9 @@ public final class Trial {
     if (parks && own.chance(0.4)) {
       longRuns.silenceBriefly();
     } else if (own.chance(0.25)) {
-      longRuns.cutOffForGood(adoptions);
+      longRuns.cutOffForLong(adoptions);
+    } else if (own.chance(0.15)) {
+      longRuns.endureAnOutage();
     } else {
       longRuns.silenceRoughly();
       teams.setWorking(own.chance(0.5));

@@ -246,13 +246,27 @@ class AdoptionStoriesTest {
   }
 
   @Test
-  void aWorkerThatStaysCutOffKillsItFiveMinutesAfterAnyShardHasGivenUp() {
-    start(LONG);
-    cut();
-    stage.world.runForMs(590_000);
+  void aWorkerThatStaysCutOffKeepsItFrozenUntilThePoolSaysThatItIsLost() {
+    String id = start(ONCE);
+    Fabric.Split split = cut();
+    stage.world.runForMs(900_000);
     assertThat(stage.runs(run -> run.toMs() == Long.MAX_VALUE)).hasSize(1);
-    stage.world.runForMs(30_000);
-    assertThat(stage.runs(run -> run.toMs() == Long.MAX_VALUE)).isEmpty();
+
+    split.heal();
+    assertKilledUnthawed(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "5m"})
+  void itOutlastsAnHoursOutageOfTheStablePeers(String lostAfter) {
+    stage = stageOf(lane(1).withLostAfter(lostAfter), _ -> {});
+    String id = start(ONCE);
+    List<SimulatedHost> stable = stage.pool.hosts().subList(0, 9);
+    stable.forEach(host -> host.machine().crash());
+    stage.world.runForMs(3_600_000);
+    stable.forEach(stage.pool::start);
+
+    assertSurvives(id);
   }
 
   @Test

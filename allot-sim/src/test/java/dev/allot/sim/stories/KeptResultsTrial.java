@@ -35,6 +35,7 @@ public final class KeptResultsTrial {
   private final List<String> waiting = new ArrayList<>();
   private final int shards;
   private Stage stage;
+  private int keptByTheSeal;
 
   private KeptResultsTrial(int seed) {
     this.seed = seed;
@@ -86,10 +87,15 @@ public final class KeptResultsTrial {
     assertThat(kept(stage, null)).hasSize(successes.values().stream().mapToInt(Set::size).sum());
 
     // A sealed job keeps its rows while it lasts, as a further follower may be on its way.
-    Iterables.concat(takers, waiting)
-        .forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
-    stage.world.runForMs(6 * RETENTION_MS);
+    cancel(takers);
+    assertThat(kept(stage, null)).as("rows after the last follower").hasSize(keptByTheSeal);
+    cancel(waiting);
     assertThat(kept(stage, null)).as("rows after the last task").isEmpty();
+  }
+
+  private void cancel(List<String> ids) {
+    ids.forEach(id -> stage.<Task>call((api, reply) -> api.cancel(id, reply)));
+    stage.world.runForMs(6 * RETENTION_MS);
   }
 
   private void send(String job, boolean followed, boolean endless) {
@@ -116,6 +122,7 @@ public final class KeptResultsTrial {
     stage.submit(tasks);
     if (followed) {
       successes.put(job, items);
+      keptByTheSeal += endless ? items.size() : 0;
       takers.addAll(
           stage.submit(
               List.of(

@@ -90,10 +90,18 @@ enum PlantedBug {
       "return Math.min(2 * ranMs, lanes.lostAfterMsOf(",
       Promise.RECOVERY),
   KEEP_A_RUN_FROZEN_FOR_EVER(
+      "worker/Worker", "} else if (execution != null) {\n      stop(", "} else if (false) {\n      stop(", Promise.RECOVERY),
+  KILL_A_RUN_IN_AN_OUTAGE(
       "worker/Worker",
-      "all.stream().filter(this::forsaken).forEach(this::kill);",
-      "",
-      Promise.RECOVERY),
+      "startHeld();\n    boolean refusedLately",
+      """
+      all.stream()
+          .filter(run -> frozen && run.started() && context.loop().nowMs() - run.arrivedAtMs > 600_000)
+          .forEach(run -> stop(run, Outcome.Cause.PEER_STOPPED, "", 0));
+      all = links.executions();
+      startHeld();
+      boolean refusedLately""",
+      Promise.ONE_RESULT),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
@@ -268,6 +276,7 @@ enum PlantedBug {
           FREE_A_PARKED_ITEMS_TURN,
           IGNORE_LOST_AFTER,
           WAIT_FOR_LONGER_THAN_IT_RAN,
+          KILL_A_RUN_IN_AN_OUTAGE,
           KEEP_A_RUN_FROZEN_FOR_EVER ->
           LongRuns.drawnBy(seed);
       default -> true;
