@@ -33,6 +33,8 @@ With `lost_after` drawn, and with cuts that last until the workers kill their ru
 
 On real peers, in the scenario `long-tasks-outlast-silence`, one worker was cut off and another stopped for 25 s. All eight commands, four of them at most once, kept their process. They were adopted within 0.8 s of the healing. In the first run, the six charges that were read were 89.9 to 90.4 s, for 90 s of work.
 
+A second model then tried it on real peers, as users would. `logs -f`, a running `allot exec`, `srun`, `salloc` and `submit --wait` all went on across a cut of 45 s with no line lost. So did a `%1` array and a capped lane, across a change of owner, a second removal and an outage. A time limit that was raised during the cut held. The one wrong answer was that plain `allot logs` printed nothing for a parked task and exited with 0; it now says where the output is, and fails.
+
 ## Options
 
 These were weighed by reading. Only the choice was built.

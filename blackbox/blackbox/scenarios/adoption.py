@@ -112,6 +112,8 @@ def parked_tasks_keep_their_things(stage: Stage) -> None:
     stage.require("why", "fell silent" in said, f"allot why names the silence: {said}")
     said = stage.pool.allot("slurm", "squeue").stdout
     stage.require("why", "(NodeDown)" in said, f"squeue names the silence: {said}")
+    said = stage.pool.allot("logs", goes_on).stderr
+    stage.require("output", "fell silent" in said, f"allot logs says what is missing: {said}")
     stage.pool.client.call(stable[0].url, "POST", f"/v1/tasks/{cancelled}/cancel")
     stage.require("cancel", read(cancelled)["state"] == "cancelled", "a cancel ends it at once")
     later = stage.store([user_of_a_gpu(f"later{n}", "sleep 2") for n in range(3)], stable[0])

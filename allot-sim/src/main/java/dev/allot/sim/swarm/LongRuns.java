@@ -1,7 +1,7 @@
 package dev.allot.sim.swarm;
 
-import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.PROGRESS;
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;

@@ -90,7 +90,10 @@ enum PlantedBug {
       "return Math.min(2 * ranMs, lanes.lostAfterMsOf(",
       Promise.RECOVERY),
   KEEP_A_RUN_FROZEN_FOR_EVER(
-      "worker/Worker", "} else if (execution != null) {\n      stop(", "} else if (false) {\n      stop(", Promise.RECOVERY),
+      "worker/Worker",
+      "} else if (execution != null) {\n      stop(",
+      "} else if (false) {\n      stop(",
+      Promise.RECOVERY),
   KILL_A_RUN_IN_AN_OUTAGE(
       "worker/Worker",
       "startHeld();\n    boolean refusedLately",

@@ -1,5 +1,6 @@
 package dev.allot.cli.command.task;
 
+import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.ConnectionOptions;
@@ -50,6 +51,12 @@ public final class LogsCommand extends Subcommand {
       followAttempts(client, copier, task);
     } else if (task.attempts() > 0) {
       copier.copy(task.id(), task.attempts(), false);
+      if (copier.wasSilent()
+          && task.state() == Task.State.RUNNING
+          && task.cause() == Explanation.Cause.SUSPENDED) {
+        throw new CommandException(
+            "the output is on a peer that fell silent; see `allot why`, or wait with --follow");
+      }
     } else {
       err().println("The task has not started; it is " + Text.word(task.state()) + ".");
     }
