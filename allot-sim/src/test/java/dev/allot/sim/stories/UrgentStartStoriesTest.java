@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import dev.allot.workload.format.Workload;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
@@ -23,14 +24,14 @@ class UrgentStartStoriesTest {
   private static final int SLOTS = 4;
 
   private final Stage stage =
-      new Stage(2, Map.of("bulk", lane(1), "quick", lane(1)), peers(3, 0), peers(WORKERS, SLOTS));
+      new Stage(2, Map.of("bulk", lane(1), "quick", lane(1)), peers(3, 0), workers(WORKERS));
   private final Machine victim = stage.pool.host(3).machine();
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aSlowJoinerTakesBacklogAndNoUrgentTask(int slots) {
     fill();
-    SimulatedHost joiner = stage.pool.add(peers(1, SLOTS));
+    SimulatedHost joiner = stage.pool.add(workers(1));
     joiner.machine().commands().launchWorkMicros = 600_000;
     stage.pool.start(joiner);
 
@@ -95,6 +96,10 @@ class UrgentStartStoriesTest {
     assertThat(start.commitMs()).isBetween(80L, 170L);
     assertThat(start.launchMs()).isBetween(200L, 205L);
     assertThat(start.total() - start.commitMs() - start.launchMs()).isLessThan(5);
+  }
+
+  private static Workload.Group workers(int count) {
+    return new Workload.Group(count, SLOTS, List.of(), "", null, 0, Map.of(), true);
   }
 
   private void fill() {
