@@ -74,7 +74,6 @@ class MissedSharesTest {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail("N70: a few seconds of a lane's old due are most of a minute of its new one")
   void soTheyDoWhateverTheirLagWasWhenTheirDuesFell() {
     assertLightLanesGetTheirShares(62, 63, 64);
   }

@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import dev.allot.workload.format.Workload;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
@@ -11,6 +10,7 @@ import dev.allot.api.SlowStart;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
+import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
