@@ -19,7 +19,7 @@ import java.util.List;
  */
 final class JobSweep {
   private static final int STEP_BYTES = 128 << 10;
-  private static final int STEP_ROWS = 250;
+  private static final int STEP_ROWS = 100;
   private static final int RESTS_PER_SWEEP = 20;
 
   private final ShardState state;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard as the home of jobs. It takes their letters, and deletes their records in the end. */
 public final class JobHome {
-  private static final int RECORDS_PER_STEP = 250;
+  private static final int RECORDS_PER_STEP = 100;
   private static final int SWEEPS_PER_RETENTION = 8;
 
   /** Each letter rewrites a record that lists them all, so the bytes grow by the cube. */

@@ -16,14 +16,15 @@ public final class Pace {
   /** Every shard may take a step at the same moment. */
   private static final int STEPS_PER_MARGIN = 2048;
 
-  /** The letters and writes that a page causes take several times as long as the page. */
-  private static final int WORK_PER_SWEPT = 8;
+  /** A page's letters and writes take about six times as long, and all may have a quarter of the loop. */
+  private static final int WORK_PER_SWEPT = 24;
 
   private final Loop loop;
   private final Store store;
   private double bookedUntilMs = Double.NEGATIVE_INFINITY;
   private long expiryBookedUntilMicros = Long.MIN_VALUE;
   private long sweepsBookedUntilMicros = Long.MIN_VALUE;
+  private long lastPageMicros;
 
   public Pace(Loop loop, Store store) {
     this.loop = loop;
@@ -42,16 +43,24 @@ public final class Pace {
 
   /** One shard's pass over all its jobs, a page at a time. All such take turns. */
   public final class Sweep {
-    private long restUntilMicros = Long.MIN_VALUE;
+    private boolean inLine;
+    private long turnAtMicros;
+    private long bookedMicros;
 
     public void stepUnlessResting(Runnable step) {
       long beganMicros = loop.nowMicros();
-      if (beganMicros >= restUntilMicros) {
+      // It books before its step, or all shards would take their first at once.
+      if (!inLine) {
+        inLine = true;
+        turnAtMicros = Math.max(sweepsBookedUntilMicros, beganMicros);
+        bookedMicros = lastPageMicros;
+        sweepsBookedUntilMicros = turnAtMicros + bookedMicros;
+      }
+      if (beganMicros >= turnAtMicros) {
+        inLine = false;
         step.run();
-        sweepsBookedUntilMicros =
-            Math.max(sweepsBookedUntilMicros, beganMicros)
-                + WORK_PER_SWEPT * (loop.nowMicros() - beganMicros);
-        restUntilMicros = sweepsBookedUntilMicros;
+        lastPageMicros = WORK_PER_SWEPT * (loop.nowMicros() - beganMicros);
+        sweepsBookedUntilMicros += lastPageMicros - bookedMicros;
       }
     }
   }
