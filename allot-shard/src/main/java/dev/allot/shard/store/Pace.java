@@ -16,7 +16,10 @@ public final class Pace {
   /** Every shard may take a step at the same moment. */
   private static final int STEPS_PER_MARGIN = 2048;
 
-  /** A page's letters and writes take about six times as long, and all may have a quarter of the loop. */
+  /**
+   * A page's letters and writes take about six times as long, and all may have a quarter of the
+   * loop.
+   */
   private static final int WORK_PER_SWEPT = 24;
 
   private final Loop loop;
