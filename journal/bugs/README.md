@@ -15,7 +15,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
-| | [A GPU task of a lower priority never gets its turn.](gpu-task-behind-plain-backlog.md) | `PassedTaskStoriesTest` |
 | N63 | [Brief tasks get none of a cap while a wide one waits for it.](backfill-starved-a-wide-task.md) | `ShortLaneStoriesTest` |
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
@@ -47,7 +46,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | recheck-back-7, in part | [Wrong clocks lower a fencing token.](attempts-after-going-back.md) | If most are wrong, or one of two, nothing says which is right. |
 | steward-3 and steward-4, in part | [With no freezer, a starved parent sees a suspension.](parents-saw-a-suspension.md) | It needs starved cores. |
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
-| callers-18, in part | [`sbatch` refuses a million elements for lack of memory.](a-job-differed-from-its-script.md) | It fails with the cause and the ways out. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N86, N87 | On starved cores, [shares](shares-missed-on-some-mixes.md) and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |
