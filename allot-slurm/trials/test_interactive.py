@@ -45,6 +45,11 @@ class Interactive(SlurmTestCase):
         )
         self.assertEqual(done.returncode, 3)
 
+    def test_the_audit_log_has_a_steps_own_words(self) -> None:
+        printed = self.ok(f"srun --jobid={self.running()} env MARK=audited env")
+        self.assertNotIn("ALLOT_SLURM_ENTRY", printed)
+        self.assertIn("env MARK=audited env", self.ok("allot audit --action task.exec"))
+
     def test_a_step_finds_one_element_of_an_array(self) -> None:
         job = self.running("-a 3-4")
         self.until(lambda: self.ok(f"squeue -h -j {job} -t R").count("\n") == 2)

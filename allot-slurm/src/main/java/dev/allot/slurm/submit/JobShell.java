@@ -50,7 +50,7 @@ public final class JobShell {
 
   /** Defines the function {@code allot_srun}. */
   public static String srun() throws IOException {
-    return resource("srun.sh");
+    return resource("runnable.sh") + resource("srun.sh");
   }
 
   /** Opens a script's files. One that is its alone is fenced against its earlier attempts. */
@@ -79,9 +79,10 @@ public final class JobShell {
    * Becomes the command, with pipes in place of those files, since a script that opened /dev/stderr
    * would otherwise empty them. A peer of 0.8.0 cannot do that.
    */
-  static String execBehindRelays(String command) {
-    return "[[ ! -x ${%1$s:-} ]] || exec \"$%1$s\" %2$s %3$s\nexec %3$s\n"
-        .formatted(SlurmCaller.SRUN_VARIABLE, SlurmCaller.RELAY_OPTION, command);
+  static String execBehindRelays(String command) throws IOException {
+    return resource("runnable.sh")
+        + "! allot_runnable || exec \"$allot_program\" %1$s %2$s\nexec %2$s\n"
+            .formatted(SlurmCaller.RELAY_OPTION, command);
   }
 
   static void checkOpenMode(SlurmOptions options) {

@@ -29,6 +29,9 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
   private static final String OF_THE_JOB =
       "TMPDIR|CUDA_VISIBLE_DEVICES|ALLOT_(FENCE|SCRATCH|IMAGE)";
 
+  /** Has the shell code, which as an argument would push the user's words out of the audit log. */
+  private static final String CODE_VARIABLE = "ALLOT_SLURM_ENTRY";
+
   static SlurmJob running(SlurmCaller caller, String id) {
     var jobs = new SlurmJobs(caller.client());
     List<SlurmJob> found = jobs.withIds(List.of(jobs.resolveOne(SlurmJobId.parse(id))));
@@ -79,8 +82,9 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
         JobShell.prologue(caller, "allot_element=" + job.rawId() + "\n", variables.get("TMPDIR"));
     variables.keySet().removeIf(name -> name.matches(OF_THE_JOB));
     caller.variable("TERM").ifPresent(name -> variables.putIfAbsent("TERM", name));
+    variables.put(CODE_VARIABLE, "unset " + CODE_VARIABLE + "\n" + prologue + JobShell.srun() + code);
     List<String> words =
-        new ArrayList<>(List.of("/bin/bash", "-c", prologue + JobShell.srun() + code, "srun"));
+        new ArrayList<>(List.of("/bin/bash", "-c", "eval \"$" + CODE_VARIABLE + "\"", "srun"));
     job.indexes().forEach(index -> words.add(index.toString()));
     words.addAll(options.operands());
     String folder = caller.folder().resolve(options.value("chdir").orElse("")).toString();

@@ -55,10 +55,6 @@ public final class StepPlanner implements SlurmProgram {
   @Override
   public int run(SlurmOptions given) throws IOException {
     SlurmOptions options = withinJob(Srun.checked(given, caller));
-    String job = variables.getOrDefault("SLURM_JOB_ID", "");
-    if (!options.value("jobid").orElse(job).equals(job)) {
-      throw new SlurmError("from inside a job, a step cannot start in another; use `allot exec`");
-    }
     // The first line is the mask, and the rest is what CallersLimits reads.
     String limits = requireNonNullElse(variables.remove(CallersLimits.VARIABLE), "");
     String umask = limits.lines().findFirst().filter(mask -> mask.matches("[0-7]+")).orElse("022");
@@ -66,7 +62,7 @@ public final class StepPlanner implements SlurmProgram {
         JobShell.umaskOf(caller).orElse("umask " + umask + "\n")
             + CallersLimits.inShell(options, limits);
     String folder = absolute(variables.getOrDefault("PWD", "/"), options.value("chdir").orElse(""));
-    setVariables(options, job);
+    setVariables(options, variables.getOrDefault("SLURM_JOB_ID", ""));
     plan = new StepPlan(options, variables, folder, settings, cpus(), numbers);
     return 0;
   }
@@ -75,7 +71,11 @@ public final class StepPlanner implements SlurmProgram {
     return path.isEmpty() ? folder : path.startsWith("/") ? path : folder + "/" + path;
   }
 
-  private SlurmOptions withinJob(SlurmOptions given) {
+  SlurmOptions withinJob(SlurmOptions given) {
+    String job = variables.getOrDefault("SLURM_JOB_ID", "");
+    if (!given.value("jobid").orElse(job).equals(job)) {
+      throw new SlurmError("from inside a job, a step cannot start in another; use `allot exec`");
+    }
     given
         .lastOf("begin", "dependency", "hold", "signal")
         .ifPresent(

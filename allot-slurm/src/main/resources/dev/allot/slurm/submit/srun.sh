@@ -1,12 +1,12 @@
-# shellcheck shell=bash
+# shellcheck shell=bash disable=SC2154
 # allot_srun OPTION... becomes the job's own srun, which its peer serves.
 allot_srun() {
   if [[ -z ${ALLOT_SLURM_SRUN:-} ]]; then
     echo "srun: error: this job's peer is older than its srun; finish the upgrade" >&2
     exit 1
-  elif [[ ! -x $ALLOT_SLURM_SRUN ]]; then
-    echo "srun: error: cannot run $ALLOT_SLURM_SRUN; the peer's data folder must not be noexec" >&2
+  elif ! allot_runnable; then
+    echo "srun: error: cannot run $ALLOT_SLURM_SRUN; the peer's data folder, /dev/shm or /tmp must allow programs" >&2
     exit 1
   fi
-  ALLOT_SLURM_LIMITS=$(umask && ulimit -Sa) exec "$ALLOT_SLURM_SRUN" "$@"
+  ALLOT_SLURM_LIMITS=$(umask && ulimit -Sa) exec "$allot_program" "$@"
 }
