@@ -71,6 +71,6 @@ With a first pause of 4 s, one of three choices of the sick worker failed 16 tas
 3. **A worker that falls sick while idle** can fail a task in each slot at once, since only a new one holds back. Suspicion is also forgotten at a restart, and after ten minutes without a failure.
 4. **Shares count the slots of a suspect,** and of a peer that fails its check, as they do for a peer that cannot launch. `allot why` does not name the cause. An eviction can still be ordered on a suspect for a task that it then refuses.
 5. **The GPU check** has met only stand-in files. It is skipped on a root peer with `--allow-account`, a `--task-user` for a lane, or a local pool's owner, since accounts have different groups. It does not notice that `/dev/nvidia-uvm` is absent, or look at devices of other kinds. One closed GPU withholds all of that peer's.
-6. **The fault swarm draws neither** a sick machine with several teams nor a health check. Health checks have not been tried together with a cancel, a stop or a rolling restart.
+6. **The fault swarm draws neither** a sick machine with several teams nor a health check. A tester tried real peers with a check that hung, flapped or took 8 s, beside a cancel, a time limit, a drain and a restart, and no result was lost or wrong. A failed task that awaits the check is shown as suspended, and a cancel of it waits for the check too.
 
 The tests are `SickWorkerStoriesTest` and `HealthTest`. Six of the first twelve stories failed before the change. Those on failing teams passed, and guard against the cure.

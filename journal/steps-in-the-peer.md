@@ -53,16 +53,24 @@ Three peers and the job shared four cores of a 32-core VM, whose load was 85 to 
 - **Every Slurm job pays,** about 8 ms of the peer's CPU here, for the program, the socket and the relay. Those 300 jobs also used 25 to 50 cells, where they had used 12 to 35. The cause was not sought. A cell could keep its program and socket from one job to the next.
 - **`srun` outside a job now gets the optimising compiler,** for AES. Over HTTPS, at a load of 125 to 240, 256 MiB took 4.9 to 11.5 s with it, and 8.4 to 14.9 s without. It was faster in each of four pairs. 1 GiB took 14.4 and 15.0 s, and `allot submit --wait` 12.6 and 16.9 s. The target of 7 s was not shown, and needs a quiet machine.
 
-Also tried by script: an ordinary user's peer, 300 steps at once, 200 ranks, and mixed releases. The commands of 0.8.0 work on these peers. These commands refuse a step on a peer of 0.8.0, as the shell code is gone.
+Also tried by script: an ordinary user's peer, 300 steps at once, 200 ranks, and mixed releases. The commands of 0.8.0 work on these peers.
 
 ## What the drawn test found
 
 `DrawnEntriesTest` draws steps and entries against a finish, an early end of the script, a kill, a SIGTERM, the peer's stop, a suspension and a lapse of the lease, which is what parks a task, in three modes of isolation. Its first run found that an entered command got 137, and not 125, when it was killed with a script's leftovers.
 
+## What a tester found
+
+A model that had not written this used it on real peers, with terminals, signals, stopped peers, a full disk, an image and a roll from 0.8.0. Three things were wrong.
+
+- **The manual's upgrade failed running jobs.** It moves the link to the new release first, and the old peer then waits for its jobs. Their next `srun` called the new release, which refused a peer of 0.8.0. So the shell code is back, for a job whose peer names no program. Calling the old release would have been shorter, but a cell cannot see where that lies. Telling operators to move the link last would not serve an installation that machines share.
+- **A data folder that is mounted `noexec` had no steps,** where 0.8.0 had them. The shell now runs an unlinked copy from `/dev/shm`, which is the cell's own where there are namespaces, or else from `/tmp` or `/var/tmp`. A step then took 50 ms. A memory file that the job inherits would be lost wherever a program closes its descriptors, as Python's `subprocess` does.
+- **The audit log never had the command of `srun --jobid`, `--pty` or `salloc`.** The shell code before it filled the entry's 400 characters. That code now travels in a variable.
+
 ## Costs, and where to go on
 
 1. **A step needs its peer's process.** Its output waits while the peer is stopped, and it cannot outlast a restart. The shell code could.
-2. **A data folder that is mounted `noexec` has no steps,** and its scripts have their output files themselves. The program could be a file of the installation, if the secret lay beside it.
+2. **`ShellStep` and `step.sh` serve only peers of level 6,** and go with that level.
 3. **Under Landlock alone, each rank is in a domain of its own,** so ranks cannot signal or trace each other or the script.
 4. **Ranks on other machines.** `RunningStep` knows a rank only by `EnteredCommand`'s methods and its listener, and those are the frames of `ExecFrame`. A remote rank needs that pair as an interface, a ticket from the member's worker, and `AsRank` in `EnterRun`. Its input must be copied, as that of several ranks is.
 5. **Workers with no pool key** need nothing new, since a step uses no token, API or message.

@@ -82,7 +82,8 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
         JobShell.prologue(caller, "allot_element=" + job.rawId() + "\n", variables.get("TMPDIR"));
     variables.keySet().removeIf(name -> name.matches(OF_THE_JOB));
     caller.variable("TERM").ifPresent(name -> variables.putIfAbsent("TERM", name));
-    variables.put(CODE_VARIABLE, "unset " + CODE_VARIABLE + "\n" + prologue + JobShell.srun() + code);
+    variables.put(
+        CODE_VARIABLE, "unset " + CODE_VARIABLE + "\n" + prologue + JobShell.srun() + code);
     List<String> words =
         new ArrayList<>(List.of("/bin/bash", "-c", "eval \"$" + CODE_VARIABLE + "\"", "srun"));
     job.indexes().forEach(index -> words.add(index.toString()));
