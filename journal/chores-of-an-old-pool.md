@@ -18,6 +18,7 @@ A step is now about 200 results, and runs as bulk work. Its shard books half the
 | --- | --- |
 | One line for results and for the sweeps over jobs | About 800. The sweeps of 64 shards over 250,000 jobs took nearly all the turns. |
 | A line for each, and a step books all its time | 18,000, for two million. Another lane's tasks took 24 ms at the median and 59 at the 99th percentile, which is no more than before. The protocol threads were a quarter busy, so a step now books half. |
+| A step books half its time | 31,000, for one million, at a load of 40. The other lane had 14 and 56 ms, against 8 and 15 at rest. An earlier run, with 100,000 jobs that expired too, gave 9,000. |
 
 Jobs cost far more than results. A deleted record posts letters, which scan for its followers, waits, successors and parts. With a sweep's page counted eight times, and every shard's first page at once, 60,000 jobs that expired together made another lane wait up to 3.2 s. Now a page has 100 rows, counts 24 times, and books its turn beforehand. The longest wait is then 0.7 s, or 2.2 s beside a build, and the jobs are gone in 35 s. A record that says which of those rows it has would save the scans.
 
