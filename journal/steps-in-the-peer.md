@@ -50,7 +50,7 @@ Three peers and the job shared four cores of a 32-core VM, whose load was 85 to 
 | The peers' CPU time for that array | 4.3 to 7.3 s | 7.4 to 9.7 s |
 
 - **The first draft looked at each byte,** and cut all output into frames of 4 KiB. It took 1.5 to 3.2 s for the 256 MiB, and 1.1 to 1.3 s for the lines. Looking only near each frame's end, and sending a longer line in frames of 64 KiB, gave the figures above.
-- **Every Slurm job pays,** about 8 ms of the peer's CPU here, for the program, the socket and the relay. Those 300 jobs also used 25 to 50 cells, where they had used 12 to 35. The cause was not sought. A cell could keep its program and socket from one job to the next.
+- **Every Slurm job pays,** about 8 ms of the peer's CPU here, for the program, the socket and the relay. Those 300 jobs also used 25 to 50 cells, where they had used 12 to 35. At a load of about 50, the last two of five such arrays took the peers 4.5 s each, against 3.1 and 3.2 s, which is 4.5 ms a job. In a profile, building the program had 4% of the Java samples and serving the relay 8%, so no small change removes it. A cell could keep its program and socket from one job to the next.
 - **`srun` outside a job now gets the optimising compiler,** for AES. Over HTTPS, at a load of 125 to 240, 256 MiB took 4.9 to 11.5 s with it, and 8.4 to 14.9 s without. It was faster in each of four pairs. 1 GiB took 14.4 and 15.0 s, and `allot submit --wait` 12.6 and 16.9 s. The target of 7 s was not shown, and needs a quiet machine.
 
 Also tried by script: an ordinary user's peer, 300 steps at once, 200 ranks, and mixed releases. The commands of 0.8.0 work on these peers.
