@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -250,9 +252,17 @@ class DiskStoriesTest {
     Map<String, Lanes.Node> wide = Map.of("a", new Lanes.Node(1, null, null, 64, null));
     Stage stage = new Stage(64, wide, peers(3, 0));
     stage.world.machines().forEach(machine -> machine.disk().setMarginBytes(64 << 20));
-    TaskRequest task =
-        TaskRequest.builder("a").command(List.of("echo", "x".repeat(4_000))).job("j").build();
-    IntStream.range(0, 80).forEach(_ -> stage.submit(100, task));
+    // Tasks that are alike would store their command once.
+    Stream<TaskRequest> tasks =
+        IntStream.range(0, 8_000)
+            .mapToObj(
+                i ->
+                    TaskRequest.builder("a")
+                        .command(List.of("echo", i + "x".repeat(4_000)))
+                        .job("j")
+                        .key("k" + i)
+                        .build());
+    Lists.partition(tasks.toList(), 100).forEach(stage::submit);
     LongSupplier resultBytes =
         () ->
             stage.pool.host(0).machine().disk().scan(new byte[] {0}, new byte[] {-1}).stream()

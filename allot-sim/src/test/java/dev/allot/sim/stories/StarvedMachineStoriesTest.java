@@ -48,9 +48,6 @@ class StarvedMachineStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "N53: a worker's offers say nothing of how late its launches are",
-      withExceptions = AssertionError.class)
   void aWorkerWhoseLaunchesTakeSecondsIsSparedWhileOthersIdle() {
     Stage stage = new Stage(4, Map.of("a", lane(1)), peers(3, 0), peers(10, 4).asWorkerOnly());
     Machine slow = stage.pool.host(3).machine();
