@@ -13,7 +13,7 @@ Only the last option was built.
 
 The owner runs the program only after the commit, so a deposed owner tells of no end that was undone. It deletes the row after the program's success, so a crash between the two repeats the notice.
 
-Rows sort by lane, and then by when they are due. One line for all would let a lane with a notice for each of 100,000 jobs delay everyone, and a bad address would block those behind it. In `NoticeStoriesTest`, with a program that takes 1 s and 400 notices of one lane waiting, another lane's is taken within 1.5 s.
+Rows sort by lane, and then by when they are due. One line for all would let a lane with a notice for each of 100,000 jobs delay everyone, and a bad address would block those behind it. In `JobNoticeStoriesTest`, with a program that takes 1 s and 400 notices of one lane waiting, another lane's is taken within 1.5 s.
 
 The program runs as the peer, which may be root, and is often `mail`. That takes a leading `-` for an option, a `|` or `/` for a pipe or a file, and a `~` in its input for a command. So a target has a narrow alphabet, and the program has no input.
 
