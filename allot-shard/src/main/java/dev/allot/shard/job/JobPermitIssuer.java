@@ -79,8 +79,9 @@ public final class JobPermitIssuer {
       reply.accept(report.parts().stream().map(_ -> 0).toList());
       return;
     }
+    Map<JobRef, Integer> had = before == null ? Map.of() : holdings(before);
     boolean changed =
-        !holdings(report).equals(before == null ? Map.of() : holdings(before))
+        !holdings(report).equals(had)
             || report.era() > eraOf(report.shard())
             || !inOrder(report).equals(before == null ? List.of() : inOrder(before));
     record(report);
@@ -88,11 +89,15 @@ public final class JobPermitIssuer {
     List<Integer> more = new ArrayList<>();
     List<JobPermitReport.Part> held = new ArrayList<>();
     for (JobPermitReport.Part part : report.parts()) {
-      more.add(
+      int granted =
           part.next() == null
               ? grant(report.shard(), part)
-              : Collections.frequency(order.next(part.job(), this::free), report.shard()));
-      held.add(part.granted(more.getLast()));
+              : Collections.frequency(order.next(part.job(), this::free), report.shard());
+      more.add(overdrawn(part) ? JobPermitReport.OVERDRAWN : granted);
+      held.add(part.granted(granted));
+      if (part.keeps() > had.getOrDefault(part.job(), 0)) {
+        recallPermits(part.job(), report.shard());
+      }
     }
     JobPermitReport after = report.withParts(held);
     record(after);
@@ -108,6 +113,23 @@ public final class JobPermitIssuer {
         .distinct()
         .toList()
         .forEach(remind::accept);
+  }
+
+  /** Tasks that began with no limit come into the count after others may have been given permits. */
+  private void recallPermits(JobRef job, int except) {
+    reports.values().stream()
+        .filter(
+            other ->
+                other.shard() != except
+                    && other.parts().stream()
+                        .anyMatch(part -> part.job().equals(job) && overdrawn(part)))
+        .map(JobPermitReport::shard)
+        .toList()
+        .forEach(remind::accept);
+  }
+
+  private boolean overdrawn(JobPermitReport.Part part) {
+    return part.limit() > 0 && issued.getOrDefault(part.job(), 0) > part.limit();
   }
 
   /** What a new owner must know of a report, to keep the order of items. */

@@ -23,6 +23,9 @@ public record JobPermitReport(
     List<Part> parts,
     long era,
     @Since(7) @Nullable List<Arrival> arrivals) {
+  /** Answers a part in place of a number of permits: the shards hold more than its limit. */
+  public static final int OVERDRAWN = -1;
+
   /**
    * The permits of one job.
    *

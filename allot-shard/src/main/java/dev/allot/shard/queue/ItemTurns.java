@@ -66,6 +66,10 @@ final class ItemTurns {
     }
   }
 
+  void giveUp() {
+    permitted.clear();
+  }
+
   void granted(int count) {
     for (Listed each : asked.subList(0, Math.min(count, asked.size()))) {
       if (each.task != null && !gone.contains(each.task)) {

@@ -34,6 +34,12 @@ public final class JobLimit {
   private boolean inOrder = true;
   private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
+
+  /** The job may run more than its limit, so no permit serves again until the next grant. */
+  private boolean overdrawn;
+
+  /** Whether its last report was made under the present limit. */
+  private boolean reported;
   private long trimAgainAtMs = Long.MIN_VALUE;
 
   JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable, boolean mayStay) {
@@ -71,23 +77,30 @@ public final class JobLimit {
   void trim(long nowMs) {
     trimAgainAtMs = inOrder || nowMs >= turnEndsAtMs ? nowMs + TURN_MS : turnEndsAtMs;
     int most = inOrder ? hadTurns() : nowMs < turnEndsAtMs ? wanted() : inUse;
-    permits = Math.min(permits, most);
+    permits = Math.min(permits, overdrawn ? inUse : most);
   }
 
-  /** Its permits were given under another limit, so it passes none of them on. */
-  void endTurn() {
-    turnEndsAtMs = Long.MIN_VALUE;
-    trimAgainAtMs = Long.MIN_VALUE;
+  /** Keeps only the permits of tasks that are with workers, and takes none that are on their way. */
+  void giveUpSpare() {
+    overdrawn = true;
+    reported = false;
+    permits = Math.min(permits, inUse);
+    turns.giveUp();
   }
 
   /** Takes the answer to a report, which covers those that the report kept. */
   void granted(int more, long nowMs) {
+    if (!reported) {
+      return;
+    }
+    overdrawn = false;
     permits = Math.max(permits, inUse) + more;
     turnEndsAtMs = nowMs + TURN_MS;
     turns.granted(more);
   }
 
   JobPermitReport.Part report(int level) {
+    reported = true;
     int keeps = Math.max(permits, inUse);
     List<JobPermitReport.Turn> next =
         level >= 7 ? turns.ask(queues, this::open, hadTurns() - keeps, limit()) : null;

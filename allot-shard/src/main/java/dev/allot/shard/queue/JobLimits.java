@@ -119,7 +119,7 @@ public final class JobLimits {
       remove(queue);
       queue.limit = null;
     } else {
-      before.endTurn();
+      before.giveUpSpare();
     }
   }
 
@@ -243,6 +243,9 @@ public final class JobLimits {
           limit.granted(more.get(i), loop.nowMs());
           changed(limit);
           batch.use();
+        } else if (limit != null && more.get(i) == JobPermitReport.OVERDRAWN) {
+          limit.giveUpSpare();
+          changed(limit);
         }
       }
       busy = false;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time limits and limits on running tasks that are set after a job was sent. */
@@ -112,6 +113,30 @@ class ChangedLimitsStoriesTest {
     List<Stage.Run> runs = runsOf(stage, "j");
     assertThat(runs).hasSize(2);
     assertThat(runs.getLast().fromMs()).isGreaterThanOrEqualTo(runs.getFirst().toMs());
+  }
+
+  /** The pool has 64 slots, so the job holds permits for many tasks that wait. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "500, true", "500, false"})
+  void onceALimitIsSetNoTaskStartsUntilFewerRun(int first, boolean inOrder) {
+    SplittableRandom random = new SplittableRandom(1);
+    TaskRequest.Builder task = sleep("j", 1).maxRunning(first == 0 ? null : first);
+    stage.submit(
+        IntStream.range(0, 800)
+            .mapToObj(
+                i ->
+                    task.key((inOrder ? "j:" : "k") + i)
+                        .sleepMs(random.nextLong(2_000, 8_000))
+                        .build())
+            .toList());
+    stage.world.runForMs(1_000);
+    set(null, 20);
+    long setAtMs = stage.world.nowMs();
+    stage.world.runForMs(30_000);
+
+    List<Stage.Run> later = stage.runs(run -> run.fromMs() > setAtMs);
+    assertThat(later.stream().mapToInt(run -> runningAt(run.fromMs())).max().orElse(0))
+        .isEqualTo(20);
   }
 
   /** Each seed draws limits, and a crash or a cut around each change. */
