@@ -2,7 +2,7 @@
 
 import shutil
 import tempfile
-import unittest
+import uuid
 from pathlib import Path
 
 from slurm_pool import SlurmTestCase
@@ -89,7 +89,9 @@ class Changes(SlurmTestCase):
         self.assertIn("not available", self.fails("sbatch -x $HOSTNAME --wrap true"))
         self.assertIn("not available", self.fails("sbatch --mem=50T --wrap true"))
 
-    @unittest.expectedFailure
-    def test_sacct_lists_an_arrays_own_id_as_snakemake_9_expects(self) -> None:
-        job = self.send("-W -a 1-2 --wrap true")
-        self.assertIn(job, self.ok(f"sacct -XnP -j {job} -o JobIdRaw").split())
+    def test_snakemake_9_finds_the_state_of_each_element_of_an_array(self) -> None:
+        run = uuid.uuid4()
+        job = self.send(f"-J {run} -a 1-2 --wrap 'test $SLURM_ARRAY_TASK_ID = 2'")
+        poll = f"sacct -X --parsable2 --noheader --format=JobIdRaw,State --name {run}"
+        self.until(lambda: self.ok(poll) == f"{job}_1|FAILED\n{job}_2|COMPLETED\n", 30)
+        self.assertNotIn("_", self.ok(f"sacct -XnP -j {job} -o JobIdRaw,State"))

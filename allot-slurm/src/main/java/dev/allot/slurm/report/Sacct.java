@@ -74,9 +74,10 @@ public final class Sacct implements SlurmProgram {
       return 0;
     }
     String byDefault = options.has("brief") ? BRIEF : options.has("long") ? LONG : USUAL;
+    List<String> titles =
+        options.has("format") ? options.list("format") : SlurmOptions.split(byDefault);
     List<ColumnSet.Column<AccountingLine>> columns =
-        known.byTitles(
-            options.has("format") ? options.list("format") : SlurmOptions.split(byDefault));
+        known.byTitles(isSnakemakesPoll(options) ? List.of("JobID", "State") : titles);
     var choice = new StepChoice(SlurmJobId.typedIn(options), new SlurmJobs(caller.client()));
     List<SlurmJob> jobs = SlurmJob.inOrder(find(options, choice));
     boolean withSteps = !options.has("allocations");
@@ -95,6 +96,16 @@ public final class Sacct implements SlurmProgram {
                 .toList();
     SlurmTables.printRuled(columns, lines, options, caller.out());
     return 0;
+  }
+
+  /**
+   * Snakemake 9 asks for raw ids, but looks for an element as 12_3, and else for its array's id.
+   * Slurm gives that to the last element, whose state Snakemake then takes for that of all.
+   */
+  private static boolean isSnakemakesPoll(SlurmOptions options) {
+    return options.has("noheader")
+        && options.list("format").equals(List.of("JobIdRaw", "State"))
+        && options.value("name").orElse("").matches(".*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   }
 
   /** Only its worker knows a running job's steps. */
