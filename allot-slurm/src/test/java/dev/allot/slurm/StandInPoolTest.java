@@ -2,6 +2,7 @@ package dev.allot.slurm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.allot.client.AllotClient;
@@ -140,6 +141,26 @@ class StandInPoolTest {
         .isEqualTo("RUNNING\n");
   }
 
+  @Test
+  void aPoolThatKnowsNoHostsTakesAJobWhoseListsRuleNoPeerOut() throws IOException {
+    String peer =
+        "{'id': '%s', 'address': 'a:1', 'state': 'up', 'slots': 4, 'host': '%1$s', 'url': '', 'zone': '', 'labels': [%s], 'devices': {}}";
+    String peers = peer.formatted("cpu1", "") + "," + peer.formatted("big1", "'big'");
+    answer("/v1/peers", _ -> "{'epoch': 1, 'peers': [" + peers + "]}");
+    answer(
+        "/v1/tasks",
+        body ->
+            body.contains("hosts\"")
+                ? "{'error': {'code': 'invalid', 'message': 'tasks[0].hosts: needs level 7'}}"
+                : "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'accepted', 'job_id': 7}]}");
+    Duration patience = Duration.ofSeconds(5);
+
+    assertThat(run(SlurmTool.SBATCH, patience, "-pbig", "-wbig1", "-xcpu1", "--wrap=:"))
+        .endsWith(" 7\n");
+    assertThatThrownBy(() -> run(SlurmTool.SBATCH, patience, "-xcpu1", "--wrap=:"))
+        .hasMessageContaining("needs level 7");
+  }
+
   /** A null answer drops the connection. */
   private void answer(String path, Function<String, @Nullable String> json) {
     server.createContext(
@@ -150,7 +171,7 @@ class StandInPoolTest {
             if (text != null) {
               byte[] bytes = text.replace('\'', '"').getBytes(UTF_8);
               exchange.getResponseHeaders().set("Content-Type", "application/json");
-              exchange.sendResponseHeaders(text.contains("not_found") ? 404 : 200, bytes.length);
+              exchange.sendResponseHeaders(text.contains("not_found") ? 404 : text.contains("invalid") ? 400 : 200, bytes.length);
               exchange.getResponseBody().write(bytes);
             }
           }

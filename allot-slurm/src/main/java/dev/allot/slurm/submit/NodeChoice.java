@@ -15,8 +15,15 @@ import java.util.stream.Stream;
 /**
  * Where a job may run. A task needs all of its labels, so of several alternatives it takes the
  * first that some peer can meet.
+ *
+ * @param narrowed whether its hosts or exclusions rule out a peer that would otherwise do
  */
-record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<String> excluded) {
+record NodeChoice(
+    String partition,
+    List<String> labels,
+    Set<String> hosts,
+    Set<String> excluded,
+    boolean narrowed) {
   /** Any peer has this much for its tasks, so a smaller job is not worth listing them. */
   private static final int SURE_MEMORY_MB = 1_024;
 
@@ -33,7 +40,7 @@ record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<
             && size.memoryMb() <= SURE_MEMORY_MB
             && options.lastOf("constraint", "nodelist", "exclude").isEmpty();
     if (anyPeer && partitions.contains(SlurmCluster.DEFAULT_PARTITION)) {
-      return new NodeChoice(SlurmCluster.DEFAULT_PARTITION, List.of(), Set.of(), Set.of());
+      return new NodeChoice(SlurmCluster.DEFAULT_PARTITION, List.of(), Set.of(), Set.of(), false);
     }
     // A job may wait for a machine that is down, but those that are up come first.
     Peers pool = client.peers();
@@ -60,9 +67,8 @@ record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<
             .flatMap(
                 name ->
                     features.stream()
-                        .map(
-                            some ->
-                                new NodeChoice(name, labelsOf(name, some, size), hosts, excluded)))
+                        .map(some -> labelsOf(name, some, size))
+                        .map(labels -> new NodeChoice(name, labels, hosts, excluded, false)))
             .toList();
     return Stream.of(pool.peers(), peers)
         .flatMap(
@@ -72,6 +78,7 @@ record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<
                         each ->
                             some.stream().anyMatch(peer -> each.allows(peer) && size.fits(peer))))
         .findFirst()
+        .map(choice -> choice.among(peers, size))
         .orElseThrow(
             () ->
                 SlurmSubmission.failed(
@@ -86,6 +93,14 @@ record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<
       labels.add(partition);
     }
     return List.copyOf(labels);
+  }
+
+  private NodeChoice among(List<Peers.Peer> peers, JobSize size) {
+    boolean any =
+        peers.stream()
+            .anyMatch(
+                peer -> size.fits(peer) && peer.labels().containsAll(labels) && !allows(peer));
+    return new NodeChoice(partition, labels, hosts, excluded, any);
   }
 
   private boolean allows(Peers.Peer peer) {

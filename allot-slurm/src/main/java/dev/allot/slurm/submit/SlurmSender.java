@@ -33,6 +33,7 @@ final class SlurmSender {
   private final String command;
   private final Consumer<String> warn;
   private final List<Long> indexes;
+  private final boolean narrowed;
   private final @Nullable Supplier<List<Long>> namesakes;
 
   /** A task of the job that the pool may have. */
@@ -43,14 +44,19 @@ final class SlurmSender {
 
   record Sent(List<TaskRequest> tasks, Submission first) {}
 
-  /** {@code namesakes} lists the unfinished jobs with which a singleton must not run. */
+  /**
+   * @param narrowed see {@link NodeChoice}
+   * @param namesakes lists the unfinished jobs with which a singleton must not run
+   */
   SlurmSender(
       SlurmCaller caller,
       String command,
       List<Long> indexes,
       Consumer<String> warn,
+      boolean narrowed,
       @Nullable Supplier<List<Long>> namesakes) {
     this.warn = warn;
+    this.narrowed = narrowed;
     this.caller = caller;
     this.command = command;
     this.indexes = indexes;
@@ -183,6 +189,11 @@ final class SlurmSender {
   private List<TaskRequest> without(String refusal, List<TaskRequest> tasks) {
     if (refusal.contains("survive_oom")) {
       return tasks.stream().map(task -> task.toBuilder().surviveOom(null).build()).toList();
+    }
+    if (!narrowed && refusal.matches("(?s).*hosts: .*")) {
+      return tasks.stream()
+          .map(task -> task.toBuilder().hosts(null).excludeHosts(null).build())
+          .toList();
     }
     if (refusal.matches("(?s).*notify_(to|on)\\b.*")) {
       // A peer of an earlier release goes on to list all the fields that it knows.
