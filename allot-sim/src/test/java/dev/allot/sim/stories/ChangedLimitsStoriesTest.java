@@ -139,6 +139,19 @@ class ChangedLimitsStoriesTest {
         .isEqualTo(20);
   }
 
+  @Test
+  void aRetryWaitsForALimitThatWasLowered() {
+    TaskRequest task = command(100).timeLimitMs(5_000L).retries(1).maxRunning(30).build();
+    stage.submit(IntStream.range(0, 30).mapToObj(i -> task.withKey("j:" + i)).toList());
+    stage.world.runForMs(1_000);
+    set(null, 3);
+    long setAtMs = stage.world.nowMs();
+    stage.world.runForMs(70_000);
+
+    List<Stage.Run> retries = stage.runs(run -> run.fromMs() > setAtMs);
+    assertThat(retries).hasSize(30).allMatch(run -> runningAt(run.fromMs()) <= 3);
+  }
+
   /** Each seed draws limits, and a crash or a cut around each change. */
   @Tag("sweep")
   @ParameterizedTest

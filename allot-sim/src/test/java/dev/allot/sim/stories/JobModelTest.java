@@ -43,6 +43,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Draws submissions, extensions, seals, failures, cancels, partial reruns, expiry and reused names
  * over two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes.
+ * From level 7 it also draws hosts, notices and changes of limits, which {@link JobOptions} checks.
  */
 class JobModelTest {
   private static final List<String> NAMES = List.of("x", "y", "z");
@@ -59,7 +60,8 @@ class JobModelTest {
   private final List<String> story = new ArrayList<>();
   private final JobModel model = new JobModel();
   private final Map<String, Lanes.Node> lanes = Map.of("a", Stage.lane(1), "b", Stage.lane(1));
-  private final Stage stage = new Stage(4, lanes, Stage.peers(3, 32));
+  private final JobOptions options = new JobOptions(this::say);
+  private final Stage stage = new Stage(4, lanes, options::setUp, Stage.peers(3, 32));
   private final Multiset<String> items = HashMultiset.create();
   private final Set<Long> sealed = new HashSet<>();
 
@@ -93,13 +95,16 @@ class JobModelTest {
 
   private void play(long seed) {
     random = new SplittableRandom(seed);
+    options.begin(stage, seed);
     stage.<Lanes>call(
         (api, reply) -> api.setLanes(new Lanes(new TreeMap<>(lanes), RETENTION_MS + "ms"), reply));
     try {
       for (int step = 0; step < STEPS; step++) {
         act();
+        options.changeLimits();
         stage.world.runForMs(400);
         compare();
+        options.check();
       }
     } catch (AssertionError e) {
       throw new AssertionError(
@@ -178,6 +183,7 @@ class JobModelTest {
         .as("tasks of a sealed job")
         .noneMatch(entry -> seals() && sealed.contains(entry.job()));
     sealed.addAll(awaited);
+    options.accepted(tasks, answers);
     Streams.forEachPair(
         sent.stream(), waits.stream(), (entry, wait) -> entry.wait = wait.orElse(null));
     model.sentTogether(sent);
@@ -227,7 +233,7 @@ class JobModelTest {
             default -> task.after(List.of(on.name()));
           }
         });
-    return task.build();
+    return options.addTo(task).build();
   }
 
   private void rerun(Job job) {
@@ -302,6 +308,7 @@ class JobModelTest {
       page.tasks().stream()
           .sorted(Comparator.comparingLong(Task::acceptedAtMs))
           .forEach(model::saw);
+      page.tasks().forEach(options::saw);
       after = page.next();
     } while (after != null);
   }
