@@ -19,7 +19,15 @@ A trap: a run that passes its limit is not charged for the excess, as that is ta
 
 ## A limit on running tasks that changes
 
-A queue's key has the limit that it was sent with, and the control overrides that, as it does the priority. A queue that gains a limit brings its running tasks into the count. The issuer may hear of one shard's wishes before another's count, so up to N tasks can start during the call. Closing that gap needs a roll call for each change, and a start a moment before the call has the same effect, so it was left.
+A queue's key has the limit that it was sent with, and the control overrides that, as it does the priority. A queue that gains a limit brings its running tasks into the count.
+
+The first version kept the permits that shards already held, in the belief that at most N tasks could start during the call. That was wrong. On a full pool a job holds permits for tasks that wait for slots. On real peers with 20 slots, a limit that was lowered from 100 to 2 let 89 more tasks start in 15 s. Its test had looked only 30 s after each change. A job with no limit had another gap: the issuer heard of one shard's wishes before another's count, and that shard then passed its permits on for 10 s.
+
+| Option | Outcome |
+| --- | --- |
+| A roll call of all shards before the first grant | It needs the control's number in each report, and one shard that is away stops the job. Not built. |
+| Ask for nothing for a second after a change | A slow shard outlasts it. Not built. |
+| **Give spare permits back, and recall them** | A shard gives back its own as it takes the change. When running tasks come into the count, the issuer calls the other shards, and answers that the job is overdrawn. Until its next grant a shard reuses no permit, not even for a retry. In the simulator, with 64 running and a limit of 20, the most at any later start fell from 64 to 20. |
 
 The test that draws changes and faults found an older stall. A limited job waits until each of its requests has reached all shards, and the issuer knew that only in memory. If one shard moved and then the issuer did, within 60 s of the request, the sum never came right again, and nothing started for the rest of that minute. The issuer now stores a request as whole.
 
@@ -42,6 +50,8 @@ Only the job's shell knows its file's name, and only the peer knows why it kills
 | The peer opens the name, or `/proc/PID/fd/2` | Root would write where a user points it. |
 | **The peer copies a descriptor that is open for appending** | It can write only where the job could, and does so after the last process has gone. It needs Linux 5.6. |
 
-## Not done
+## Snakemake 9
 
-Snakemake's plug-in looks in `sacct` for a row with its array's own id, and takes that row's state for every element. Slurm gives that id to the last element. Here it would make `scancel $SLURM_JOB_ID` in that element end the whole array, and would let Snakemake take unfinished elements for done. So the manual names the plug-in's option for `squeue`.
+Snakemake's plug-in looks in `sacct` for a row with its array's own id, and takes that row's state for every element. Slurm gives that id to the last element. Here it would make `scancel $SLURM_JOB_ID` in that element end the whole array, and would let Snakemake take unfinished elements for done. But the plug-in first looks for an element as `12_3`, which Slurm never prints in that column. So `sacct` knows this one query, by its columns and the run's UUID, and answers it with such ids. Each element then has its own state.
+
+Snakemake 9.27.2 was run from its source, with plug-in 2.8.2, on four peers with host names of their own. It came through a failure, a kill for memory, a time limit and a dead peer. It retries a rule inside the step as well, so a job that fails once can still succeed. In an array, every element looks for the first one's output, so all fail if that does. Both are its own doing.

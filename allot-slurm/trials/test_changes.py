@@ -83,6 +83,12 @@ class Changes(SlurmTestCase):
         self.until(lambda: self.ok(listed) == expected, 30)
         self.assertIn("not supported", self.fails(f"scontrol update JobId={job} NumCPUs=2"))
 
+    def test_submit_needs_no_lane_only_if_the_token_has_one(self) -> None:
+        self.assertIn("--lane is missing", self.fails("allot submit -- true"))
+        token = "ALLOT_TOKEN=$(allot token create lab --lane lab)"
+        lane = self.ok(f"{token} allot submit --wait -- printenv ALLOT_LANE")
+        self.assertEqual(lane, "lab/genes\n")
+
     def test_hosts_are_named_as_in_slurm(self) -> None:
         self.ok("sbatch -W -w $HOSTNAME -x 'other[01-99]' --wrap true")
         self.assertIn("Invalid node name", self.fails("sbatch -w other --wrap true"))
