@@ -171,7 +171,9 @@ class StandInPoolTest {
             if (text != null) {
               byte[] bytes = text.replace('\'', '"').getBytes(UTF_8);
               exchange.getResponseHeaders().set("Content-Type", "application/json");
-              exchange.sendResponseHeaders(text.contains("not_found") ? 404 : text.contains("invalid") ? 400 : 200, bytes.length);
+              exchange.sendResponseHeaders(
+                  text.contains("not_found") ? 404 : text.contains("invalid") ? 400 : 200,
+                  bytes.length);
               exchange.getResponseBody().write(bytes);
             }
           }

@@ -115,7 +115,9 @@ public final class JobPermitIssuer {
         .forEach(remind::accept);
   }
 
-  /** Tasks that began with no limit come into the count after others may have been given permits. */
+  /**
+   * Tasks that began with no limit come into the count after others may have been given permits.
+   */
   private void recallPermits(JobRef job, int except) {
     reports.values().stream()
         .filter(

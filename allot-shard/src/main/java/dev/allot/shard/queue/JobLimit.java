@@ -40,6 +40,7 @@ public final class JobLimit {
 
   /** Whether its last report was made under the present limit. */
   private boolean reported;
+
   private long trimAgainAtMs = Long.MIN_VALUE;
 
   JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable, boolean mayStay) {
@@ -80,7 +81,9 @@ public final class JobLimit {
     permits = Math.min(permits, overdrawn ? inUse : most);
   }
 
-  /** Keeps only the permits of tasks that are with workers, and takes none that are on their way. */
+  /**
+   * Keeps only the permits of tasks that are with workers, and takes none that are on their way.
+   */
   void giveUpSpare() {
     overdrawn = true;
     reported = false;

@@ -43,7 +43,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Draws submissions, extensions, seals, failures, cancels, partial reruns, expiry and reused names
  * over two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes.
- * From level 7 it also draws hosts, notices and changes of limits, which {@link JobOptions} checks.
+ * From level 7 it also draws hosts, notices and changes of limits, which {@link DrawnOptions}
+ * checks.
  */
 class JobModelTest {
   private static final List<String> NAMES = List.of("x", "y", "z");
@@ -60,7 +61,7 @@ class JobModelTest {
   private final List<String> story = new ArrayList<>();
   private final JobModel model = new JobModel();
   private final Map<String, Lanes.Node> lanes = Map.of("a", Stage.lane(1), "b", Stage.lane(1));
-  private final JobOptions options = new JobOptions(this::say);
+  private final DrawnOptions options = new DrawnOptions(this::say);
   private final Stage stage = new Stage(4, lanes, options::setUp, Stage.peers(3, 32));
   private final Multiset<String> items = HashMultiset.create();
   private final Set<Long> sealed = new HashSet<>();

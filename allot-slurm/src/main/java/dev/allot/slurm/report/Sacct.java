@@ -105,7 +105,10 @@ public final class Sacct implements SlurmProgram {
   private static boolean isSnakemakesPoll(SlurmOptions options) {
     return options.has("noheader")
         && options.list("format").equals(List.of("JobIdRaw", "State"))
-        && options.value("name").orElse("").matches(".*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+        && options
+            .value("name")
+            .orElse("")
+            .matches(".*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   }
 
   /** Only its worker knows a running job's steps. */

@@ -151,7 +151,8 @@ final class SlurmSubmission {
   SlurmSender sender(String command) {
     boolean singleton =
         SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
-    return new SlurmSender(caller, command, indexes(), warn, narrowed, singleton ? this::namesakes : null);
+    return new SlurmSender(
+        caller, command, indexes(), warn, narrowed, singleton ? this::namesakes : null);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws hosts, notices and changes of limits for {@link JobModelTest}, and checks each. */
-final class JobOptions {
+final class DrawnOptions {
   /** A task that was granted before a change may start, or end, this long after it. */
   private static final long SLACK_MS = 50;
 
@@ -39,7 +39,7 @@ final class JobOptions {
   /** Its own, so that a seed's other draws stay the same. */
   private SplittableRandom random = new SplittableRandom(0);
 
-  JobOptions(Consumer<String> say) {
+  DrawnOptions(Consumer<String> say) {
     this.say = say;
   }
 
@@ -108,7 +108,9 @@ final class JobOptions {
     for (Change change : changes.values()) {
       checkLimits(
           change,
-          runs.stream().filter(run -> Objects.equals(jobOfTask.get(run.id()), change.job)).toList());
+          runs.stream()
+              .filter(run -> Objects.equals(jobOfTask.get(run.id()), change.job))
+              .toList());
     }
   }
 
