@@ -51,6 +51,8 @@ A sick worker among 60 sound teams sees what a sound worker sees among 20 failin
 | The lane works elsewhere | Alone, it leaves failing backlogs at one task a minute for each worker. A success from before a common outage also misleads, so it counts for 30 s only while other workers fail too. |
 | Over half of the pool fails, as Envoy caps its ejections | Alone, it lets a trickle of failing teams keep half of the pool under suspicion. |
 
+A later change of timing showed a further hole. One lane's first failure put it at the head of the line, as it had used no time, so it lost 22 tasks before a third team had failed. After six failures, of which one was of a lane that works elsewhere, the lanes that have failed now stand aside for a second. That costs only those lanes, and happens once a minute at most. The same change raised an alert for a sound worker among failing teams, so a suspect is now named only once it has failed such a lane.
+
 With a first pause of 4 s, one of three choices of the sick worker failed 16 tasks, so the pause is 8 s. We gave up one property: a fault of the whole pool now fails the backlog, as in 0.8.0. Only a health check can tell that from failing tasks.
 
 ## What failed, and what was passed over

@@ -24,7 +24,7 @@ class TaskSpecTest {
   private static final Set<String> NOT_KEPT = Set.of("firstSender", "jobSize");
 
   private static final Set<String> NOT_COMPARED =
-      Set.of("lane", "key", "followed", "position", "hold", "beginAtMs");
+      Set.of("lane", "key", "followed", "position", "hold", "beginAtMs", "notifyTo", "notifyOn");
 
   static Stream<RecordComponent> keptFields() {
     return Arrays.stream(TaskRequest.class.getRecordComponents())

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,13 @@ final class Sickness {
   /** A sound worker is mostly cleared within this time, and should raise no alert. */
   private static final long NAMED_AFTER_MS = 2_000;
 
+  /**
+   * A lane whose tasks fail at once uses no time, and so wins every slot. It stands aside for this
+   * long, once a minute at most, so that other teams show whose fault that is.
+   */
+  private static final long ASIDE_MS = 1_000;
+
+  private static final long ASIDE_EVERY_MS = 60_000;
   private static final long FORGOTTEN_AFTER_MS = 600_000;
   private static final int MAX_EXCUSED = 10_000;
 
@@ -50,11 +58,21 @@ final class Sickness {
   private final LinkedHashSet<Long> excused = new LinkedHashSet<>();
 
   private final Map<String, Integer> failuresByTeam = new HashMap<>();
-  private final Set<Long> failedLanes = new HashSet<>();
+
+  /** The serial of each, by its id. */
+  private final Map<Integer, Long> failedLanes = new TreeMap<>();
+
+  private long asideFromMs = Long.MIN_VALUE / 2;
   private int failures;
   private long longestMs;
   private long failedAtMs;
   private boolean everWorked;
+
+  /**
+   * A lane that works elsewhere has failed here. Until then an alert might blame a sound machine.
+   */
+  private boolean confirmed;
+
   private @Nullable Trials trials;
 
   Sickness(Context context, Router router, Runnable offerAgain) {
@@ -73,7 +91,7 @@ final class Sickness {
       return true;
     }
     if (trials == null) {
-      return !awaitsFirstWitness();
+      return !awaitsFirstWitness() && !refuses(task.team().lane());
     }
     if (task.trackRecord() == TrackRecord.FAILS_ANYWHERE) {
       trials.waive();
@@ -88,12 +106,21 @@ final class Sickness {
 
   /** Its offers name them, or lanes whose tasks fail at once would win every one. */
   List<Integer> refusedLanes() {
-    return trials == null ? List.of() : trials.refusedLanes();
+    if (trials != null) {
+      return trials.refusedLanes();
+    }
+    return failedStandAside() ? List.copyOf(failedLanes.keySet()) : List.of();
   }
 
   /** Whether it would give back a command of this lane, as far as it knows. */
   boolean refuses(int lane) {
-    return trials != null && trials.refuse(lane);
+    return trials != null
+        ? trials.refuse(lane)
+        : failedStandAside() && failedLanes.containsKey(lane);
+  }
+
+  private boolean failedStandAside() {
+    return context.loop().nowMs() - asideFromMs < ASIDE_MS;
   }
 
   /** A new worker starts no more commands than it takes to suspect it, or all its slots fail. */
@@ -139,8 +166,9 @@ final class Sickness {
 
   private void failed(Assignment task, long lengthMs) {
     failures++;
+    confirmed |= task.trackRecord() == TrackRecord.WORKS;
     failuresByTeam.merge(teamOf(task), 1, Integer::sum);
-    failedLanes.add(task.team().serial());
+    failedLanes.put(task.team().lane(), task.team().serial());
     longestMs = Math.max(longestMs, lengthMs);
     failedAtMs = context.loop().nowMs();
     if (trials == null
@@ -149,6 +177,8 @@ final class Sickness {
         && TeamNames.count(failuresByTeam.keySet().stream()) >= TEAMS) {
       trials = new Trials(context.loop(), failuresByTeam);
       context.trace().log(TROUBLE);
+    } else if (confirmed && failures >= FAILURES && failedAtMs - asideFromMs > ASIDE_EVERY_MS) {
+      asideFromMs = failedAtMs;
     }
   }
 
@@ -163,7 +193,7 @@ final class Sickness {
   private void clear() {
     if (trials != null) {
       context.trace().log("a command works here, so this peer takes tasks as before");
-      excused.addAll(failedLanes);
+      excused.addAll(failedLanes.values());
       while (excused.size() > MAX_EXCUSED) {
         excused.removeFirst();
       }
@@ -177,6 +207,7 @@ final class Sickness {
     failuresByTeam.clear();
     failedLanes.clear();
     failures = 0;
+    confirmed = false;
     longestMs = 0;
     trials = null;
   }
@@ -186,6 +217,6 @@ final class Sickness {
   }
 
   @Nullable String trouble() {
-    return trials != null && trials.forMs() >= NAMED_AFTER_MS && !trials.waived() ? TROUBLE : null;
+    return trials != null && trials.forMs() >= NAMED_AFTER_MS && confirmed ? TROUBLE : null;
   }
 }
