@@ -12,4 +12,6 @@ Each Java track builds its own copy of the tree, without the static checks, so n
 
 **Measured** on 32 cores that other work kept busy: the first turn took 754 s, of which the simulator took 694 s. The tracks in real time had ended by 730 s, and the two later turns take about three minutes each. The aim of 15 minutes is missed. `SwarmTest` and `PlantedBugTest` need over 100 core-minutes, and `RegistryTest` waits for four and a half minutes.
 
+Adoption's long outages then took the simulator to 1,187 s, of which `PlantedBugTest` ran for 987, as it searched 1,900 seeds from the start each time. It now tries the seed that last caught each bug first, and searches as before if that fails.
+
 One expected failure of `SpeedTest` measured when Linux moves a thread. A second model agreed, and it is now a row of `SpeedBenchmark`.
