@@ -10,10 +10,14 @@ import dev.allot.api.Lanes;
 import dev.allot.api.Task;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
+import dev.allot.view.Seat;
+import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A machine whose network is late and lossy, but never silent for long. */
@@ -70,13 +74,27 @@ class SlowPeerStoriesTest {
   @Test
   @AtLevel6
   void peersThatDrainHandTheirCopiesToItRatherThanTakeThemAway() {
+    assertThat(drainAllButThreeOnce(view -> !view.shards().sidelined().isEmpty()))
+        .allMatch(ReplicaSet::whole);
+  }
+
+  @Test
+  void soTheyDoOnceItIsRelieved() {
+    // A shard may be changing owners among the three just then, which takes a new term.
+    assertThat(drainAllButThreeOnce(view -> view.members().stream().anyMatch(Member::resting)))
+        .allMatch(set -> set.wholeTerm() > 0 && set.seats().size() == ReplicaSet.COPIES)
+        .flatMap(ReplicaSet::everySeat)
+        .allMatch(Seat::whole);
+  }
+
+  /** Answers the sets as the last one left. */
+  private static List<ReplicaSet> drainAllButThreeOnce(Predicate<View> foundSlow) {
     Stage stage = new Stage(4, LANES, peers(6, 4));
     List<String> ids = stage.submit(500, sleep("batch", 10, 0, 1, "gpu"));
     List<SimulatedHost> staying = List.copyOf(stage.pool.hosts().subList(0, 3));
     List<SimulatedHost> leaving = List.copyOf(stage.pool.hosts().subList(3, 6));
     stage.world.network().setSlowSender(staying.getLast().machine(), 30, 0.1);
-    assertThat(stage.world.runUntil(() -> !stage.view().shards().sidelined().isEmpty(), 20_000))
-        .isTrue();
+    assertThat(stage.world.runUntil(() -> foundSlow.test(stage.view()), 20_000)).isTrue();
 
     leaving.forEach(host -> host.leave(() -> host.machine().disk().wipe()));
 
@@ -87,8 +105,9 @@ class SlowPeerStoriesTest {
       stage.world.runForMs(10);
     }
     assertEveryCopyIsWithAMember(stage);
-    assertThat(stage.view().shards().sets()).allMatch(ReplicaSet::whole);
+    List<ReplicaSet> sets = stage.view().shards().sets();
     assertThat(stage.task(ids.getLast()).state()).isEqualTo(Task.State.WAITING);
+    return sets;
   }
 
   private static void assertEveryCopyIsWithAMember(Stage stage) {
@@ -108,6 +127,9 @@ class SlowPeerStoriesTest {
     stage.world.network().setSlowSender(sick.machine(), 30, 0.1);
     stage.world.runForMs(5_000);
 
+    assertThat(stage.pool.hosts())
+        .filteredOn(host -> requireNonNull(host.peer()).slow())
+        .containsExactly(sick);
     for (int task = 0; task < 100; task++) {
       long sentAtMs = stage.world.nowMs();
       String id = stage.submit(1, sleep("quick", 50)).getFirst();
@@ -118,6 +140,14 @@ class SlowPeerStoriesTest {
       assertThat(stage.plainWorkers()).isEmpty();
     }
     assertThat(stage.running()).hasSizeGreaterThan(7 * 4);
+    assertThat(stage.call(PoolApi::status).troubles())
+        .singleElement()
+        .matches(trouble -> trouble.host().equals(sick.machine().address().host()));
+
+    stage.world.network().setSlowSender(sick.machine(), 0, 0);
+    // It rests for 10 s, and then earns its two shards, 5 s each.
+    stage.world.runForMs(30_000);
+    assertThat(stage.call(PoolApi::status).troubles()).isEmpty();
   }
 
   @Test
