@@ -91,6 +91,17 @@ So a machine with no cells fills a tenth of a second later, or in 1.6 times as l
 
 Keeping it everywhere is quicker, but would halve the room in which a backlog takes its share back. That cost is reasoned: 20 s of shares did not show it. Pools of under 40 peers keep none, as chance would decide which do.
 
+**A quarter cost too much.** A tester ran `declared-memory.json` at four times its size, for ten minutes. Memory bounds what its two waking backlogs get back, so all that is kept comes out of their shares. Now a peer keeps only the largest limit that a task within a sure share has asked of it in ten minutes.
+
+| Kept on one peer in four | The borrower is over its due by | The backlogs are short by | `surge-memory`, wide p99 |
+| --- | --- | --- | --- |
+| 0.8.0 | 34% | 6.1 and 5.4% | |
+| Nothing | 31% | 5.5 and 4.8% | 759, 1,445 |
+| A quarter | 63% | 10.8 and 10.3% | 27, 29 |
+| **What was asked for** | 40% | 6.9 and 6.4% | 30, 29 |
+
+The shares are of one seed, and the pool's use was 99.99% in each. A worker that no such task has reached keeps nothing, so a rare one in a very large pool gains less. That is not measured.
+
 ## On real peers
 
 `blackbox/starts --phases --scale 0.06` ran once on each build, with three stable peers and five workers on four cores of a busy host. One worker stopped for 70 ms in every 100. Each phase has only 17 to 300 urgent tasks.

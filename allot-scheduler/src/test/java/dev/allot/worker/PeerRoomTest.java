@@ -23,6 +23,7 @@ class PeerRoomTest {
   private static final int SLOTS = 4;
   private static final long MEMORY_MB = 4_000;
   private static final Standing SURE = new Standing(Standing.OWED_IN_FULL, true, true);
+  private static final Standing OWED = new Standing(2, false, false);
 
   private final ManualLoop loop = new ManualLoop();
   private final Devices devices = devices();
@@ -44,13 +45,37 @@ class PeerRoomTest {
 
   @Test
   void aPeerThatKeepsHeadroomLetsNoBacklogCrowdItsLastMemory() {
-    room.setKeepsHeadroom(true);
+    keepHeadroomAfterASureTaskOf(1_000);
     fill(600);
-    Standing owed = new Standing(2, false, false);
 
-    assertThat(room.admit(new FakeTenant(2, 1, 900, owed, Urgency.INSISTS)))
+    assertThat(room.admit(new FakeTenant(2, 1, 900, OWED, Urgency.INSISTS)))
         .isEqualTo(Obstacle.MEMORY);
     assertThat(room.admit(new FakeTenant(3, 1, 900, SURE, Urgency.CALLS))).isNull();
+  }
+
+  @Test
+  void itKeepsNoMoreThanASureTaskHasAskedFor() {
+    keepHeadroomAfterASureTaskOf(100);
+    fill(600);
+
+    assertThat(room.admit(new FakeTenant(2, 1, 900, OWED, Urgency.INSISTS))).isNull();
+  }
+
+  @Test
+  void itKeepsNoneTenMinutesAfterThat() {
+    keepHeadroomAfterASureTaskOf(1_000);
+    loop.runForMs(600_000);
+    fill(600);
+
+    assertThat(room.admit(new FakeTenant(2, 1, 900, OWED, Urgency.INSISTS))).isNull();
+  }
+
+  private void keepHeadroomAfterASureTaskOf(int limitMb) {
+    room.setKeepsHeadroom(true);
+    FakeTenant sure = new FakeTenant(3, 1, limitMb, SURE, Urgency.CALLS);
+    assertThat(room.admit(sure)).isNull();
+    room.remove(sure);
+    room.rebalance();
   }
 
   @Test
