@@ -50,3 +50,6 @@ No healthy peer was relieved in any of these 19 runs.
 One of five peers got SIGSTOP and SIGCONT, for 70 and 30 ms in turn. It was relieved after 5 s, with stalls of 61 ms, and stayed so while the fault lasted. It had its first shard 13 s after the fault ended, and its second 6 s later. No other peer was relieved.
 
 The waits show only that the machine was busy. The p99 was 21 ms before the fault, 84 in its first 10 s, 56 later, and 70 after its end. In one run, 0.8.0 caught this fault too, in 5 s, and moved the peer's seats. Its p99 was 55, 145 and 41 ms.
+
+A tester restarted, killed and drained a relieved peer of five under load, and killed another beside it. All 452 answers were right. Tasks that fitted only that peer ran there, and a client that knew only its URL was served.
+When five stable peers, three workers and a surge shared two cores, two stable peers were relieved though none was faulty. The kernel starves such peers unevenly, and each sees only that it stalls.

@@ -114,3 +114,9 @@ The shares are of one seed, and the pool's use was 99.99% in each. A worker that
 | Near saturation again, at the end | 86; 466 | 101; 553 |
 
 By the recorded stages, two fifths of a slow start in the surge was its own launch, and 4% the line. A cell's processes have a task's low priority, so they wait for the JVMs when the cores are full. That is the next thing to follow. Nothing here has run on separate machines.
+
+## A tester's trials
+
+Bursts of 90 to 120 commands of new lanes met a cold worker of 64 slots on two cores, with cancels, a drain, SIGTERM and a pause of 25 s. No task was lost or answered wrongly, and long tasks were adopted as the same attempt. Six pulls that hung, and six opens of a FIFO, held up no other launch.
+Time in the line counts toward no limit and no charge. Of 270 commands of 50 ms, 86 still failed a limit of 250 ms on those crowded cores, and 181 did on 0.8.0.
+A result's `started_at_ms` comes before the line and the launch, so `slow_start` can add up to more than the time from acceptance to it.

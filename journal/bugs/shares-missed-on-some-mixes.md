@@ -28,7 +28,7 @@ Seeds 10, 37 and 62 now pass, which may be chance, as any change reshuffles a ru
 | --- | --- | --- |
 | N66 | Nobody knows how long a task will run. A lane of whole machines reserved half of six peers, and the first cleared after about 400 s. | `aLaneOfWholeMachineTasksGetsItsShare` |
 | N68 | Tasks do not move. When a burst has drained, what is left of it may share peers with another lane's sure share, while other peers idle. The lane had 6 of its 8 slots. | `LostSharesStoriesTest` |
-| N70, N88 | A lane is 4 s behind or ahead when its due falls to a tenth, which makes that 40 s. Seeds 62 to 64 are back in the tests. | `soTheyDoWhateverTheirLagWasWhenTheirDuesFell` |
+| N70, N88 | A lane is 4 s behind or ahead when its due falls to a tenth, which makes that 40 s. Seeds 62 to 64 now pass by chance: 4 of 22 later seeds fail. | `soTheyDoInEveryRun` |
 | N74 | Work that is lost with a worker is lag, and only 8 s of it are repaid. The lane was 9% short. To repay it all would spoil the next ten minutes. | `LostSharesStoriesTest` |
 | N75 | A shard whose log stalls reports no task that could start. Its lane ends its reservations, and borrowers get the cleared peers. With syncs of 900 ms, 40 tasks were evicted for 24. | `LostSharesStoriesTest` |
 | N76 | In seed 70591, a lane's wide bursts wait for memory anew each time, for up to 40 s. It is 49% short. | `aLaneOfWideBurstsGetsItsShare` |

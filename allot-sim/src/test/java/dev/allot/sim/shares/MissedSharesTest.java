@@ -80,6 +80,13 @@ class MissedSharesTest {
 
   @Test
   @Tag("sweep")
+  @ExpectedToFail("N70: a few seconds of a lane's old due are most of a minute of its new one")
+  void soTheyDoInEveryRun() {
+    assertLightLanesGetTheirShares(82, 90, 94, 84);
+  }
+
+  @Test
+  @Tag("sweep")
   @ExpectedToFail("N66: the peers that it reserves may be those whose tasks last longest")
   void aLaneOfWholeMachineTasksGetsItsShare() {
     String workload =
