@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the tasks that have it. Results do not count, as their blocks hold all that they need.
  */
 public final class CommonParts {
+  /** The results of tasks that do not succeed hold a part again for each so many bytes of them. */
+  public static final int BYTES_PER_COPY = 512 << 10;
+
   private static final int CACHED_BYTES = 512 << 10;
 
   /** A part, and its size on the disk. */
@@ -64,8 +67,13 @@ public final class CommonParts {
     byte[] row =
         batch.insert(
             RowKeys.task(ref), new TaskRow(null, nowMs, 0, rest, common.digest(), brought));
-    return new OpenTask(
-        ref, part.addTo(rest), nowMs, row, common, row.length + requireNonNullElse(brought, 0));
+    return new OpenTask(ref, part.addTo(rest), nowMs, row, common, charge(row, common, brought));
+  }
+
+  /** With its share of the copies that a cancel would write, so that the lane's limit bounds them. */
+  private static int charge(byte[] row, @Nullable Stored common, @Nullable Integer brought) {
+    long share = common == null ? 0 : (long) common.bytes() * common.bytes() / BYTES_PER_COPY;
+    return row.length + requireNonNullElse(brought, 0) + (int) share;
   }
 
   private static Stored describe(CommonPart part) {
@@ -93,7 +101,7 @@ public final class CommonParts {
         stored.acceptedAtMs(),
         row,
         common,
-        row.length + requireNonNullElse(stored.brought(), 0));
+        charge(row, common, stored.brought()));
   }
 
   private Stored find(TaskRow.Digest digest) {

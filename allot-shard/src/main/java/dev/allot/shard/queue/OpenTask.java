@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row as it is stored, which the batch that finishes the task must be able to put back
  * @param common the part of {@code spec} that its row lacks
- * @param storedBytes what it has added to the disk
+ * @param storedBytes what counts toward its lane's limit on the size of waiting tasks
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record OpenTask(

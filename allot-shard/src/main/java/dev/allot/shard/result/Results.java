@@ -14,6 +14,7 @@ import dev.allot.env.PeerId;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.ResultBlock;
 import dev.allot.shard.model.TaskRow;
+import dev.allot.shard.queue.CommonParts;
 import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.state.ShardState;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class Results {
   private static final int MAX_BLOCK_TASKS = 256;
   private static final int MAX_BLOCK_CHARS = 128 << 10;
-  private static final int RESULTS_PER_COPY = 4;
+  private static final int RESULTS_PER_COPY = CommonParts.BYTES_PER_COPY / MAX_BLOCK_CHARS;
   private static final int MAX_BLOCKS_READ = 2_048;
 
   /** Followers of the feed mostly read what was just written. */

@@ -119,6 +119,19 @@ class ArrayStoriesTest {
   }
 
   @Test
+  void aLaneTakesNoMoreElementsThanItHasRoomToCancel() {
+    // Such a lane may have 1 GiB of waiting tasks.
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, 4, null, 1_000_000L)));
+    TaskRequest large = TASK.toBuilder().script("#!/bin/sh\n#" + "x".repeat(240_000)).build();
+
+    send(large, "1-10000");
+    Submission more = send(large, "10001-20000");
+
+    assertThat(more.error()).isNotNull().extracting(ApiError::code).isEqualTo(ApiError.Code.LANE_FULL);
+    assertThat(stage.jobs("j").getFirst().waiting()).isBetween(8_000L, 12_000L);
+  }
+
+  @Test
   void manyArraysAtOnceTakeTurnsAndAllAreStored() {
     List<Submission> answers = new ArrayList<>();
     for (int i = 0; i < 5; i++) {
