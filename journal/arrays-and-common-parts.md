@@ -33,3 +33,9 @@ Three bounds went by a task's stored size, and each needed the common part count
 `squeue` of an empty queue took 0.3 to 0.5 s. While the million was sent, another lane's tasks took 42 ms at the median and 139 at the 99th percentile, against 12 and 19 before.
 
 At a million, the profile of the protocol threads is flat: admission has 21%, the gateway 34% and replication 20%. What is left is two rows for each element on three disks, so 15 s needs more cores, or one row for the range.
+
+## A trial by a model that did not write it
+
+Real peers ran arrays with secrets through a new pool key, a backup and restore, partial cancels, reruns and expiry. Each element got its own script and variables, and a last backup had no trace of them. An array of 90,000 was stored whole across the kill of a peer. `%1` kept its order across requests, and the folded lines were those of 0.8.0's `squeue`, which reads every element.
+
+Reading found one hole. A lane's limit on waiting bytes also bounded what a cancel writes, and it no longer did. Results hold a part again for each 512 KiB, so a million elements with a script of 240 KB counted as 100 MB, and their cancel would write about 80 GB. Each waiting task now counts its share of those copies, which is the square of the part's size over 512 KiB. Results that name the stored part would need no copies, at the cost given above.

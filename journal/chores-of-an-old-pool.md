@@ -23,3 +23,7 @@ A step is now about 200 results, and runs as bulk work. Its shard books half the
 Jobs cost far more than results. A deleted record posts letters, which scan for its followers, waits, successors and parts. With a sweep's page counted eight times, and every shard's first page at once, 60,000 jobs that expired together made another lane wait up to 3.2 s. Now a page has 100 rows, counts 24 times, and books its turn beforehand. The longest wait is then 0.7 s, or 2.2 s beside a build, and the jobs are gone in 35 s. A record that says which of those rows it has would save the scans.
 
 A watermark beneath which each replica drops rows by itself was not built. Keys are not in the order of their results, so each replica would read them all the same. Patches and copies of a replica would also have to know of it.
+
+### A stall is no cost
+
+A model that did not write this found, by reading, that the bookings multiply a stall. A page counts 24 times, and every other sweep then books as much, and keeps the turn that it got. So five seconds without a core during one page put the last of 40 sweeps off by 80 minutes. Likewise each shard books a stall that catches its step of expiry. Now a page counts as at most 100 ms and a step as at most a second, and the guess at the next page can only about double. `PaceTest` has both cases. The rates above were not measured again.

@@ -30,3 +30,7 @@ A wrong first try wrote the index's mark on every shard at its first tick. That 
 | Every page | 12 s, while another lane's tasks took 46 ms at the median and 134 at the 99th percentile, against 47 and 452 in the new pool before | |
 
 A million jobs and a thousand polling clients were not tried. Nor was the cost of the index's deleted rows in a store that has run for weeks: a list of unfinished jobs passes over those that no compaction has dropped.
+
+## A trial by a model that did not write it
+
+Three real peers rolled from 0.8.0 with 13,500 jobs that had succeeded, failed or been cancelled, waited, or were incomplete. Lists over HTTP, by both releases' commands, by state and with a team's token had each job once in its true state. That held in the mixed pool, across `upgrade finish` with a peer killed at that moment, and after the restore of a backup from level 6. At the ends of 215 swarm seeds, the index's lists for each state were those that the listing by name gave.

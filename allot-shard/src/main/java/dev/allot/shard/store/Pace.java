@@ -22,12 +22,20 @@ public final class Pace {
    */
   private static final int WORK_PER_SWEPT = 24;
 
+  // What takes longer has met a stall, which says nothing of its cost. See
+  // journal/chores-of-an-old-pool.md.
+  private static final long LONGEST_PAGE_MICROS = 100_000;
+  private static final long LONGEST_EXPIRY_MICROS = 1_000_000;
+
+  /** A page is expected to take at most twice what the one before was, and this. */
+  private static final long PAGE_GROWTH_MICROS = 5_000;
+
   private final Loop loop;
   private final Store store;
   private double bookedUntilMs = Double.NEGATIVE_INFINITY;
   private long expiryBookedUntilMicros = Long.MIN_VALUE;
   private long sweepsBookedUntilMicros = Long.MIN_VALUE;
-  private long lastPageMicros;
+  private long expectedPageMicros;
 
   public Pace(Loop loop, Store store) {
     this.loop = loop;
@@ -40,7 +48,7 @@ public final class Pace {
    * takes.
    */
   public long restMsAfterExpiry(long micros) {
-    expiryBookedUntilMicros = Math.max(expiryBookedUntilMicros, loop.nowMicros()) + micros / 2;
+    expiryBookedUntilMicros = Math.max(expiryBookedUntilMicros, loop.nowMicros()) + Math.min(micros, LONGEST_EXPIRY_MICROS) / 2;
     return (expiryBookedUntilMicros - loop.nowMicros()) / 1000;
   }
 
@@ -56,14 +64,15 @@ public final class Pace {
       if (!inLine) {
         inLine = true;
         turnAtMicros = Math.max(sweepsBookedUntilMicros, beganMicros);
-        bookedMicros = lastPageMicros;
+        bookedMicros = WORK_PER_SWEPT * expectedPageMicros;
         sweepsBookedUntilMicros = turnAtMicros + bookedMicros;
       }
       if (beganMicros >= turnAtMicros) {
         inLine = false;
         step.run();
-        lastPageMicros = WORK_PER_SWEPT * (loop.nowMicros() - beganMicros);
-        sweepsBookedUntilMicros += lastPageMicros - bookedMicros;
+        long tookMicros = Math.min(loop.nowMicros() - beganMicros, LONGEST_PAGE_MICROS);
+        expectedPageMicros = Math.min(tookMicros, 2 * expectedPageMicros + PAGE_GROWTH_MICROS);
+        sweepsBookedUntilMicros += WORK_PER_SWEPT * tookMicros - bookedMicros;
       }
     }
   }

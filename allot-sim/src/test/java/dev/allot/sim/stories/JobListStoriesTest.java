@@ -62,6 +62,19 @@ class JobListStoriesTest {
   }
 
   @Test
+  void aRerunOnAnotherPageMendsItsJob() {
+    send("a", "job", 1, 5_000);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "job0", reply));
+    stage.rerun("a", "job0");
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.jobPages(JobQuery.ALL.withLimit(1)))
+        .map(page -> page.jobs().getFirst())
+        .map(job -> job.job() + " " + job.state() + " " + job.rerun())
+        .containsExactly("job0.rerun-1 SUCCEEDED null", "job0 SUCCEEDED job0.rerun-1");
+  }
+
+  @Test
   void aJobThatEndsOrIsExtendedDuringAListingComesOnce() {
     send("a", "done", 20, 1);
     send("a", "busy", 20, 8_000);
