@@ -70,7 +70,9 @@ public final class CommonParts {
     return new OpenTask(ref, part.addTo(rest), nowMs, row, common, charge(row, common, brought));
   }
 
-  /** With its share of the copies that a cancel would write, so that the lane's limit bounds them. */
+  /**
+   * With its share of the copies that a cancel would write, so that the lane's limit bounds them.
+   */
   private static int charge(byte[] row, @Nullable Stored common, @Nullable Integer brought) {
     long share = common == null ? 0 : (long) common.bytes() * common.bytes() / BYTES_PER_COPY;
     return row.length + requireNonNullElse(brought, 0) + (int) share;
@@ -96,12 +98,7 @@ public final class CommonParts {
     Stored common = stored.common() == null ? null : find(stored.common());
     TaskSpec spec = common == null ? stored.spec() : common.part().addTo(stored.spec());
     return new OpenTask(
-        ref,
-        spec,
-        stored.acceptedAtMs(),
-        row,
-        common,
-        charge(row, common, stored.brought()));
+        ref, spec, stored.acceptedAtMs(), row, common, charge(row, common, stored.brought()));
   }
 
   private Stored find(TaskRow.Digest digest) {

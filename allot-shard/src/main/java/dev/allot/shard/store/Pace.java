@@ -48,7 +48,9 @@ public final class Pace {
    * takes.
    */
   public long restMsAfterExpiry(long micros) {
-    expiryBookedUntilMicros = Math.max(expiryBookedUntilMicros, loop.nowMicros()) + Math.min(micros, LONGEST_EXPIRY_MICROS) / 2;
+    expiryBookedUntilMicros =
+        Math.max(expiryBookedUntilMicros, loop.nowMicros())
+            + Math.min(micros, LONGEST_EXPIRY_MICROS) / 2;
     return (expiryBookedUntilMicros - loop.nowMicros()) / 1000;
   }
 

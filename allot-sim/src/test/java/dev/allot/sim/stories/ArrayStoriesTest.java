@@ -127,7 +127,10 @@ class ArrayStoriesTest {
     send(large, "1-10000");
     Submission more = send(large, "10001-20000");
 
-    assertThat(more.error()).isNotNull().extracting(ApiError::code).isEqualTo(ApiError.Code.LANE_FULL);
+    assertThat(more.error())
+        .isNotNull()
+        .extracting(ApiError::code)
+        .isEqualTo(ApiError.Code.LANE_FULL);
     assertThat(stage.jobs("j").getFirst().waiting()).isBetween(8_000L, 12_000L);
   }
 
