@@ -18,6 +18,8 @@ Neither defence sees a peer that stops for 70 ms in every 100. The sentinels lea
 
 **Wrong guess:** that the median of five seconds was steady enough. In `QuickTakeoverTest`, a peer drawn at random pauses for 200 ms in each second. Two sound peers were hit three times in five and relieved, which made 65 moves of shards in a minute. Four in five costs a second more to notice a slow peer. The tables below were measured with the median.
 
+**Wrong guess:** that 10 ms over the neighbours marks a fault. On a crowded host, two of three sound pools of five had a peer relieved within 100 s, one for stalls and one for its disk, and a test of the page failed twice. The margin is now 20 ms, so the row for 20 ms below no longer holds. At 30 ms, stalls of 40 ms were found too late for two stories.
+
 ## Simulated
 
 `ReliefFigures` has nine stable peers, 100 workers and sixty backlogs. The figures are the p99 start wait of the worse of two small lanes, in ms. Each row is one seed, but for the 70 ms row with relief, which is four. *Without* is the same code with relief turned off.

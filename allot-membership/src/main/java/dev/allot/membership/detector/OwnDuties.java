@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class OwnDuties {
   private static final int TICKS_A_SECOND = (int) (1000 / Heartbeats.TICK_MS);
   private static final int TIMES_USUAL = 3;
-  private static final long MARGIN_MS = 10;
+
+  /** Sound peers on a busy host differ by less, and the others gain little by sparing them. */
+  private static final long MARGIN_MS = 20;
 
   /** If all slow down together, the neighbours have said so by then. */
   private static final long CONFIRM_MS = 2_000;
