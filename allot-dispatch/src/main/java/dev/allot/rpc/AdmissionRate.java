@@ -2,8 +2,8 @@ package dev.allot.rpc;
 
 /**
  * Paces a peer's admissions, so that they take only the time that its loop has left. A loop that
- * runs its timers late, or never rests, is saturated. The rate then falls to that at which tasks
- * finish, as any more would only lengthen the backlog, at the expense of what it waits for.
+ * runs its timers late is saturated. The rate then falls to that at which tasks finish, as any more
+ * would only lengthen the backlog, at the expense of what it waits for.
  */
 final class AdmissionRate {
   // Rates are in the units of NewTask.cost, a second.
@@ -28,9 +28,6 @@ final class AdmissionRate {
   private static final long PERIOD_MICROS = 100_000;
   private static final long LATE_MICROS = 5_000;
 
-  /** Bulk work keeps turns short, so a loop can have no time left and still be punctual. */
-  private static final double MOST_BUSY_PART = 0.9;
-
   /** One pause for garbage collection is no overload. */
   private static final int LATE_PERIODS_BORNE = 1;
 
@@ -43,7 +40,6 @@ final class AdmissionRate {
   private long creditedAtMicros;
   private long periodBeganMicros;
   private long lateMicros;
-  private double busyParts;
   private int timers;
   private long admitted;
   private long finished;
@@ -86,15 +82,12 @@ final class AdmissionRate {
   }
 
   /**
-   * Takes in how late a timer ran, and since the last one, for what part of the time the loop was
-   * busy and how many tasks have finished.
+   * Takes in how late a timer ran, and how many tasks have finished since the last one.
    *
    * @param starved whether some lane whose tasks are held back has none waiting to start
    */
-  void observe(
-      long nowMicros, long timerLateMicros, double busyPart, long newResults, boolean starved) {
+  void observe(long nowMicros, long timerLateMicros, long newResults, boolean starved) {
     lateMicros += timerLateMicros;
-    busyParts += busyPart;
     timers++;
     if (timerLateMicros > LATE_MICROS && !strict()) {
       // Shards carry on piece by piece, so there is no need to wait for more evidence.
@@ -103,14 +96,9 @@ final class AdmissionRate {
     }
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
-      boolean restless = strict() && busyParts > MOST_BUSY_PART * timers;
-      adjust(
-          restless || lateMicros > LATE_MICROS * timers,
-          starved,
-          (nowMicros - periodBeganMicros) / 1e6);
+      adjust(lateMicros > LATE_MICROS * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
-      busyParts = 0;
       timers = 0;
       admitted = 0;
       finished = 0;

@@ -241,16 +241,13 @@ final class Intake {
 
   private void scheduleTick() {
     long fromMicros = loop.nowMicros();
-    long busyMicros = loop.busyMicros();
-    loop.afterMicros(
-        TICK_MICROS, () -> tick(loop.nowMicros() - fromMicros, loop.busyMicros() - busyMicros));
+    loop.afterMicros(TICK_MICROS, () -> tick(loop.nowMicros() - fromMicros));
   }
 
-  private void tick(long elapsedMicros, long busyMicros) {
+  private void tick(long elapsedMicros) {
     rate.observe(
         loop.nowMicros(),
         elapsedMicros - TICK_MICROS,
-        (double) busyMicros / elapsedMicros,
         newResults(),
         backlogged.stream().anyMatch(IntakeLine::starved));
     if (sharedByVersion != tree.get().version()) {

@@ -10,11 +10,15 @@ import java.util.function.LongSupplier;
 
 /**
  * The steps of {@link Loop#inBulk}, for real and simulated loops alike. They get one slice of each
- * turn, so that whatever else the peer has to do waits for one slice at most. Their owners share
- * the slices by start-time fair queueing, on the time that their steps really took.
+ * turn, so that whatever else the peer has to do waits for one slice at most. A slice is as long as
+ * the other work since the last one, or a busy loop would starve them. Their owners share the
+ * slices by start-time fair queueing, on the time that their steps really took.
  */
 public final class BulkLine {
-  static final long SLICE_MICROS = 1_000;
+  private static final long SHORTEST_SLICE_MICROS = 1_000;
+
+  /** A pause of the whole process also counts as other work. */
+  private static final long LONGEST_SLICE_MICROS = 20_000;
 
   /** So that a slice also ends, and owners take turns, where steps take no time. */
   private static final long LEAST_STEP_MICROS = 10;
@@ -29,6 +33,7 @@ public final class BulkLine {
   private double virtualTime;
   private long arrivals;
   private boolean sliceDue;
+  private long dueSinceMicros;
 
   /** It stays in line until its last step is paid for, so that pausing gains it nothing. */
   private static final class Owner {
@@ -59,9 +64,14 @@ public final class BulkLine {
     owner.weight = weight;
     owner.steps.add(step);
     if (!sliceDue) {
-      sliceDue = true;
-      loop.afterMicros(0, this::slice);
+      askForSlice();
     }
+  }
+
+  private void askForSlice() {
+    sliceDue = true;
+    dueSinceMicros = workMicros.getAsLong();
+    loop.afterMicros(0, this::slice);
   }
 
   private void joinAt(double startTag, Owner owner) {
@@ -71,8 +81,11 @@ public final class BulkLine {
   }
 
   private void slice() {
+    long sliceMicros =
+        Math.clamp(
+            workMicros.getAsLong() - dueSinceMicros, SHORTEST_SLICE_MICROS, LONGEST_SLICE_MICROS);
     long spentMicros = 0;
-    while (!byTurn.isEmpty() && spentMicros < SLICE_MICROS) {
+    while (!byTurn.isEmpty() && spentMicros < sliceMicros) {
       Owner owner = byTurn.remove();
       virtualTime = owner.startTag;
       if (owner.steps.isEmpty()) {
@@ -85,11 +98,11 @@ public final class BulkLine {
       spentMicros += tookMicros;
       joinAt(virtualTime + tookMicros / owner.weight, owner);
     }
-    sliceDue = !byTurn.isEmpty();
-    if (sliceDue) {
-      loop.afterMicros(0, this::slice);
-    } else {
+    if (byTurn.isEmpty()) {
+      sliceDue = false;
       virtualTime = 0;
+    } else {
+      askForSlice();
     }
   }
 }
