@@ -24,7 +24,6 @@ import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcServer;
-import dev.allot.shard.Shard;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;
@@ -41,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class Duties {
   private static final long TELL_URL_MS = 500;
 
-  /** A start takes work for each running task, so a backlog's would keep such a worker for long. */
-  private static final int LARGE_WORKER_SLOTS = 64;
-
   private final Context context;
   private final PoolClock clock;
   final Router router;
@@ -55,10 +51,7 @@ final class Duties {
 
   private final RpcServer rpcServer;
   private final RestoreServer restores;
-  private final ClaimTraffic toWorker;
-  private final ClaimTraffic toOwner;
   private final PriceQuestions prices;
-  private final boolean large;
 
   Duties(
       Context machine,
@@ -93,9 +86,6 @@ final class Duties {
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
     restores = new RestoreServer(router, this::serve);
-    large = config.slots() >= LARGE_WORKER_SLOTS;
-    toWorker = new ClaimTraffic(context.loop());
-    toOwner = new ClaimTraffic(context.loop());
     prices = new PriceQuestions(context.loop(), worker::receive);
   }
 
@@ -153,16 +143,9 @@ final class Duties {
     switch (message) {
       case RoutingMessage routed -> router.receive(from, routed);
       case ClockMessage date -> clock.receive(from, date);
-      case OwnerMessage.Report report -> receiveReport(from, report);
       case OwnerMessage news -> dispatcher.receive(from, news);
       case DispatchMessage news -> dispatcher.receive(from, news);
-      case WorkerMessage.Orders orders ->
-          toWorker.receive(
-              from,
-              orders.shard(),
-              orders.assignments(),
-              task -> toWorker.churns(task.team().lane()) || (large && !task.standing().modest()),
-              () -> worker.receive(orders));
+      case WorkerMessage.Orders orders -> worker.receive(orders);
       case WorkerMessage.Notice notice -> worker.receive(from, notice);
       case WorkerMessage.AskPrice ask -> prices.receive(from, ask);
       case WorkerMessage.Reserve reserve -> worker.receive(reserve);
@@ -237,16 +220,6 @@ final class Duties {
       }
       default -> throw new IllegalArgumentException("no part takes " + message.getClass());
     }
-  }
-
-  private void receiveReport(PeerId from, OwnerMessage.Report report) {
-    Shard shard = dispatcher.shard(report.shard());
-    toOwner.receive(
-        from,
-        report.shard(),
-        report.outcomes(),
-        outcome -> shard != null && toOwner.churns(shard.tasks().laneOfRun(outcome.task())),
-        () -> dispatcher.receive(from, report));
   }
 
   /**

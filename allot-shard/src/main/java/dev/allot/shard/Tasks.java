@@ -105,12 +105,6 @@ public final class Tasks {
     return state.resultsInTerm;
   }
 
-  /** Reads no row, and so gives the root for a task that has long since ended. */
-  public int laneOfRun(TaskRef task) {
-    TaskQueue queue = state.queues.get(task.queue());
-    return queue == null ? Lane.ROOT : queue.key().lane();
-  }
-
   /** Puts the tasks in the open batch, whether or not the {@link #window} has room. */
   public void submit(List<NewTask> tasks, int cost, Consumer<List<Admitted>> reply) {
     batch.guarded(
