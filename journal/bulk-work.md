@@ -76,8 +76,55 @@ We reasoned against a line for each shard: [the brake](brake.md) steers shares b
 Smaller steps changed the history of `LaneOrderStoriesTest`, and it failed. It failed on 9 of 30 seeds without them too. A shard within its budget reported only at its next tick,
 so for up to 250 ms the lane's other shards refilled their slots with lower priorities. It now reports a higher priority at once, and 30 of 30 pass.
 
+## A second trial, on quiet cores
+
+A model that had not written the change timed it on a 32-core VM that ran nothing else. Several pools ran at once, each on cores of its own, and one build still varied by up to a factor of two.
+The sections above describe the first design. Two of its parts are now gone.
+
+**A slice of 1 ms starved submissions.** A saturated loop's turns are many times as long, and claims had eight times the weight of new tasks. So tasks waited before the scheduler, not in it, and shares were lost.
+The builder's pool, at a third of the rate, had not shown it. These are three runs each of `short-tasks.json`, on four peers and ten cores, with a window of 15 s.
+
+| | Thousands of tasks a second | Worst share error, % | p99 to accept, s |
+| --- | --- | --- | --- |
+| 0.8.0 | 33, 46, 47 | 9, 5, 5 | 0.8 to 1.2 |
+| The first design | **21, 30, 31** | **44, 17, 11** | **4.6 to 9.4** |
+| That, with a loop at 90% not counted as saturated | 22, 30, 31 | 62, 31, 12 | 5.1 to 8.2 |
+| The first design, with claims at weight 1 | 23, 23, 23 | 24, 48, 44 | 6.8 to 7.6 |
+| The first design, with slices as long as the other work, and new tasks at weight 32 | 38, 37, 36 | 9, 7, 7 | 0.9 to 1.1 |
+| That, with pieces of 250 and no rule of 90% | 39, 35, 40 | 10, 7, 6 | 0.8 to 0.9 |
+| **Chosen:** such slices, claims read as they come, no rule of 90% | 38, 31, 36 | 7, 10, 5 | 0.7 to 1.2 |
+| That, with pieces and steps of 250 | 41, 32, 38 | 6, 12, 7 | 0.9 to 2.2 |
+| Slices without end, and 0.8.0's pieces and steps | 29, 40, 36 | 9, 5, 6 | 0.5 to 1.1 |
+
+On sixteen cores the first design's shares were 60 and 65% off, against 9 and 5%. We first suspected the rule of 90% and the claims' weight, and neither mattered.
+The last row has next to no bulk work, and is still 12 to 22% under 0.8.0. That cost seems to lie in other changes of this release, and was not traced.
+
+| `blackbox/surge`, three or four runs each | Longest wait in ms: new; warm | Backlogs at 90% after 10 s: new; warm |
+| --- | --- | --- |
+| 0.8.0, twelve cores | 2,322 to 4,377; 1,745 to 4,181 | 31 to 45; 43 to 55 |
+| The first design, twelve cores | 358 to 466; 227 to 494 | 48 to 52; 52 to 55 |
+| Longer slices, with claims as bulk work, ten cores | 1,030 to 1,867; 778 to 1,003 | 41 to 51; 54 to 56 |
+| Longer slices, with only backlogs' orders as bulk work | 984 to 1,197; 890 to 979 | 48 to 51; 51 to 55 |
+| **Chosen**, ten cores | 1,161 to 1,629; 765 to 1,108 | 47 to 52; 53 to 54 |
+
+| Three peers on three cores | Thousands of results a second, of 30 offered; of 300 | The small lane's p99 at 300, ms |
+| --- | --- | --- |
+| 0.8.0, fifteen runs in a slower hour | 12 to 31; 1 to 13 | 1,629 to 21,010 |
+| The first design, three runs in that hour | 15 to 20; 13 to 19 | 590 to 883 |
+| 0.8.0, five runs | 21 to 36; 17 to 28 | 866 to 2,063 |
+| Longer slices, with claims as bulk work, five runs | 11 to 33; 15 to 27 | 903 to 1,356 |
+| **Chosen**, four runs | 13 to 34; 15 to 21 | 943 to 2,846 |
+
+So the short slice was what shortened the waits, and we gave much of that back, as shares are a promise and these waits are a target. **All three targets are missed.**
+With longer slices, holding back claims gained little more than the noise. It also let prices, evictions and offers pass the orders and reports before them.
+The commit "Read orders and reports as they come" removes it. Pieces stay at 100, as 250 gained about 5%, and had starved lanes on crowded cores.
+The next thing to try is a short slice that grows only while submissions wait long.
+
+Cancelling the 120 jobs took about 10 s in every run, so the five minutes did not recur. No request took over 7 s. `main-job.json` on twelve peers started tasks as fast as 0.8.0 did, in two runs.
+Beside a flood in their own lane, the command line and the Python client of both releases sent 24 jobs of up to 12,000 tasks, and each was whole, with no duplicate.
+
 ## What is left
 
 - On the saturated cores a protocol thread ran for 45% of the time, and waited for a core for as long. Turns of 11 to 38 ms, and young collections of 25 to 60 ms, make up the wait. We did not try peers with cores to spare.
 - A worker's admissions, speeds and prices still take work for each of its tasks.
-- A large order or report is one step, and so are the checks of a token against a whole request. Large cancels are not bulk work.
+- The checks of a token against a whole request are one step. A request that mixes lanes has the weight of its first task's lane.
