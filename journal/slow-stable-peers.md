@@ -18,7 +18,7 @@ Neither defence sees a peer that stops for 70 ms in every 100. The sentinels lea
 
 **Wrong guess:** that the median of five seconds was steady enough. In `QuickTakeoverTest`, a peer drawn at random pauses for 200 ms in each second. Two sound peers were hit three times in five and relieved, which made 65 moves of shards in a minute. Four in five costs a second more to notice a slow peer. The tables below were measured with the median.
 
-**Wrong guess:** that 10 ms over the neighbours marks a fault. On a crowded host, two of three sound pools of five had a peer relieved within 100 s, one for stalls and one for its disk, and a test of the page failed twice. The margin is now 20 ms, so the row for 20 ms below no longer holds. At 30 ms, stalls of 40 ms were found too late for two stories.
+**Wrong guess:** that 10 ms over the neighbours marks a fault. On a crowded host, two of three sound pools of five had a peer relieved within 100 s, one for stalls and one for its disk, and a test of the page failed twice. The margin is now 20 ms, so the row for 20 ms below no longer holds. At 30 ms, stalls of 40 ms were found too late for two stories, and one crowded pool of three still had two peers relieved. So the page no longer calls a relieved peer failing.
 
 ## Simulated
 

@@ -65,7 +65,9 @@ export function peersView(sources, pool) {
     return [card("Peers", [], absence(source))];
   }
   const byName = new Intl.Collator("en", { numeric: true }).compare;
-  const troubled = new Set(status?.troubles.map((trouble) => trouble.peer));
+  // A stable peer that is relieved of its shards fails nothing, and the banner names it.
+  const faults = status?.troubles.filter((trouble) => !/\brelieved\b/.test(trouble.what));
+  const troubled = new Set(faults?.map((trouble) => trouble.peer));
   /** @param {Peer} peer */
   const stateOf = (peer) =>
     peer.state === "up" && troubled.has(peer.id) ? "failing" : shownState(peer);
