@@ -146,7 +146,10 @@ public final class StatusReader {
   private static List<String> risksOf(View view) {
     return view.isExcerpt()
         ? List.of()
-        : PoolRisks.of(view.roster().stable(), view.voters(), view.shards());
+        : Stream.concat(
+                new ShardOverview(view).absences().stream(),
+                PoolRisks.of(view.roster().stable(), view.voters(), view.shards()).stream())
+            .toList();
   }
 
   private void hear(Consumer<Response.Loads> then) {
