@@ -1,5 +1,13 @@
 package dev.allot.exec;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicReference;
+import java.time.Duration;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
+import dev.allot.exec.keep.RunSearch;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.allot.api.Output;
@@ -106,6 +114,12 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private volatile @Nullable Check gpus;
   private volatile boolean lacksNamespaces;
   private volatile long briefEndAtNanos = System.nanoTime() - BRIEF_NANOS;
+  private volatile @Nullable Duration keepFor;
+  private final CompletableFuture<FileSupply> filesKnown = new CompletableFuture<>();
+  private final AtomicReference<List<RecoveredRun>> recovered = new AtomicReference<>(List.of());
+  private volatile boolean keepsRuns;
+  private volatile boolean leavesRuns;
+  private CellMaker.@Nullable Inherited inherited;
   private @Nullable String place;
   private boolean closed;
 
@@ -178,6 +192,79 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     return runner;
   }
 
+  /**
+   * Lets runs wait for so long for the peer's next process, and takes over what the last one left.
+   * It blocks, and must come before any command and before the peer asks to join, as the pool then
+   * gives up the runs that the peer does not have.
+   */
+  public synchronized void keepRuns(Duration patience) {
+    keepFor = patience;
+    var search = new RunSearch(config.folder(), background, log);
+    inherited = search.inherited();
+    Launcher made = null;
+    try {
+      made = createLauncher();
+    } catch (IOException e) {
+      log.say("this peer cannot run commands yet: " + e);
+    }
+    inherited = null;
+    if (made != null && !keepsRuns()) {
+      log.say("--keep-tasks has no effect, as it needs namespaces and the freezer of cgroup v2");
+    }
+    List<FoundRun> found = search.moveTo(made == null ? null : made.cellMaker());
+    Launcher owner = made;
+    recovered.set(found.stream().<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner))).toList());
+    if (!found.isEmpty()) {
+      log.say("recovered " + found.size() + " of its last process's tasks");
+    }
+  }
+
+  @Override
+  public boolean keepsRuns() {
+    return keepsRuns;
+  }
+
+  @Override
+  public List<RecoveredRun> recover() {
+    return recovered.getAndSet(List.of());
+  }
+
+  @Override
+  public void leaveRuns() {
+    leavesRuns = true;
+  }
+
+  private final class Recovered implements RecoveredRun {
+    private final FoundRun found;
+    private final Launcher owner;
+
+    Recovered(FoundRun found, Launcher owner) {
+      this.found = found;
+      this.owner = owner;
+    }
+
+    @Override
+    public Saved saved() {
+      return found.saved();
+    }
+
+    @Override
+    public RunHandle handle() {
+      return found.kept;
+    }
+
+    @Override
+    public Run resume(Launch launch, Consumer<Exit> onExit) {
+      admitPeer();
+      return new Attempt(launch, found).go(launch.speed(), onExit);
+    }
+
+    @Override
+    public void discard() {
+      background.execute(() -> found.destroy(owner.cellMaker()));
+    }
+  }
+
   /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
     rehearse(_ -> {});
@@ -198,7 +285,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
             null,
             REHEARSAL_MEMORY_MB);
     // If it fails, the first real command tries again, and reports the fault.
-    Attempt attempt = new Attempt(rehearsal).begin();
+    Attempt attempt = new Attempt(rehearsal, null).begin();
     attempt.go(
         1,
         _ -> {
@@ -210,13 +297,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
     admitPeer();
-    return new Attempt(launch).go(launch.speed(), onExit);
+    return new Attempt(launch, null).go(launch.speed(), onExit);
   }
 
   @Override
   public Prepared prepare(Launch launch) {
     admitPeer();
-    Attempt attempt = new Attempt(launch);
+    Attempt attempt = new Attempt(launch, null);
     return isFlooded() ? attempt : attempt.begin();
   }
 
@@ -241,14 +328,16 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     private final CommandRun run;
     private final CompletableFuture<Consumer<Exit>> listener = new CompletableFuture<>();
     private final boolean atMostOnce;
+    private final boolean awaitsFiles;
     private boolean begun;
 
-    Attempt(Launch launch) {
+    Attempt(Launch launch, @Nullable FoundRun found) {
+      awaitsFiles = found != null && launch.process().files() != null;
       atMostOnce = launch.policy().runsAtMostOnce();
       output = outputs.create(launch);
       run =
           new CommandRun(
-              launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images);
+              launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images, found == null ? new KeptRun(background, log) : found.kept, found);
     }
 
     Attempt begin() {
@@ -256,6 +345,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       runs.add(run);
       background.execute(
           () -> {
+            if (awaitsFiles) {
+              run.useFileStore(filesKnown.join());
+            }
             Exit exit = execute(run, true);
             run.entrance().shut();
             run.executed();
@@ -381,6 +473,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public void useFileStore(FileSupply supply) {
     supply.takeOutputFrom(outputs.files());
     files = supply;
+    filesKnown.complete(supply);
   }
 
   @Override
@@ -481,7 +574,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     Launcher ready = launcher;
     if (ready == null) {
-      var means = new CellMaker.Means(isolation.find(), priority, cgroups, lease);
+      var means = new CellMaker.Means(isolation.find(), priority, cgroups, lease, keepFor, inherited);
       lacksNamespaces = means.isolation() != Isolation.NAMESPACES;
       CellMaker cellMaker = new CellMaker(config, memoryMb, lastResortMb, means, hidden, log);
       ready =
@@ -492,6 +585,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer),
               machineEnd,
               background);
+      keepsRuns = RunSearch.leaveWord(config.folder(), cellMaker, log);
       launcher = ready;
     }
     return ready;
@@ -540,6 +634,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     timer.shutdownNow();
     hidden.close();
     outputs.close();
+    if (leavesRuns) {
+      // The janitor does the rest, as after a crash.
+      return;
+    }
     runs.forEach(CommandRun::kill);
     Launcher last = launcher;
     launcher = null;

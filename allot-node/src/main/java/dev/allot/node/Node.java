@@ -145,6 +145,9 @@ public final class Node implements AutoCloseable {
     StateFiles state = own(new StateFiles(data.state(), loop, log));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
     expectEnd = runner::expectEnd;
+    if (config.keepTasks() != null) {
+      runner.keepRuns(config.keepTasks());
+    }
     runner.useImages(
         own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), log)));
     if (config.healthCheck() != null) {

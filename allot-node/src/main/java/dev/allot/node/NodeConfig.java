@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpNames further names and addresses by which clients reach {@code http}
  * @param devices the names of its devices, by kind
  * @param grace how long running tasks get to finish after SIGTERM
+ * @param keepTasks how long tasks wait for the peer's next process; null if they end with this one
  * @param hide what tasks must not read, besides the key and the data folder
  * @param isolate false if the operator opts out of isolating tasks
  * @param taskUsers the accounts that tasks run under if the peer is root
@@ -60,6 +61,7 @@ public record NodeConfig(
     String zone,
     boolean workerOnly,
     Duration grace,
+    @Nullable Duration keepTasks,
     List<Path> hide,
     boolean isolate,
     TaskUsers taskUsers,

@@ -67,6 +67,7 @@ class HttpEndpointTest {
         "",
         false,
         Duration.ZERO,
+        null,
         List.of(),
         false,
         TaskUsers.DEFAULT,

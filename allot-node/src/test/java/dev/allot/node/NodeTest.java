@@ -79,6 +79,7 @@ class NodeTest {
         "",
         false,
         Duration.ofSeconds(1),
+        null,
         List.of(),
         false,
         TaskUsers.DEFAULT,

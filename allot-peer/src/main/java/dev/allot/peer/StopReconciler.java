@@ -75,6 +75,10 @@ final class StopReconciler {
     return stop.granted();
   }
 
+  boolean restarts() {
+    return stop.is(Kind.RESTART);
+  }
+
   /** An operator on its machine may reach no other peer, so it stays to say that it has left. */
   void depart() {
     Incarnation life = present.get();
@@ -161,11 +165,10 @@ final class StopReconciler {
 
   private void finish(Incarnation life, Worker worker) {
     long waitedMs = world.loop().nowMs() - turnAtMs;
-    Long limitMs = requireNonNull(stop.terms()).taskWaitMs();
-    boolean overdue = limitMs != null && waitedMs >= limitMs;
-    boolean ready = worker.idle() && (overdue || !world.runner().outputAwaited());
+    boolean overdue = taskWaitIsOver();
+    boolean ready = isDone(worker) && (overdue || !world.runner().outputAwaited());
     if (overdue && stop.is(Kind.POOL)) {
-      worker.interruptTasks(graceMs);
+      worker.interruptTasks(graceMs, false);
     } else if (overdue) {
       // They may as well run until the pool can spare this peer.
       ready = true;
@@ -175,15 +178,36 @@ final class StopReconciler {
     }
   }
 
+  private boolean taskWaitIsOver() {
+    Long limitMs = requireNonNull(stop.terms()).taskWaitMs();
+    return limitMs != null && world.loop().nowMs() - turnAtMs >= limitMs;
+  }
+
+  private boolean leavesRuns(Worker worker) {
+    return restarts() && worker.keepsRuns();
+  }
+
+  private boolean isDone(Worker worker) {
+    return leavesRuns(worker) ? worker.idleButForKeptRuns() : worker.idle();
+  }
+
   private void handOver(Incarnation life, Duties duties) {
-    duties.worker.interruptTasks(graceMs);
-    if (!duties.worker.idle()) {
+    boolean leavesRuns = leavesRuns(duties.worker);
+    // A run that it meant to leave may have begun to end since, or a drain may have overruled.
+    if (taskWaitIsOver() || !world.runner().keepsRuns()) {
+      duties.worker.interruptTasks(graceMs, leavesRuns);
+    }
+    if (!isDone(duties.worker)) {
       return;
     }
     life.membership.resign();
     // A pool of three has nobody to hand over to.
-    if (LeaveRules.halting(duties.router.view())
-        && (idleWatch.hasCome() || waitedEnoughForIdle())) {
+    if (!LeaveRules.halting(duties.router.view())) {
+      return;
+    }
+    if (leavesRuns) {
+      life.removed();
+    } else if (idleWatch.hasCome() || waitedEnoughForIdle()) {
       depart();
     }
   }

@@ -1,5 +1,7 @@
 package dev.allot.worker;
 
+import dev.allot.codec.Codec;
+import dev.allot.env.RecoveredRun;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -84,19 +86,67 @@ final class Execution implements Tenant {
       Assignment assignment,
       int peerSlots,
       BiConsumer<Execution, Outcome> onEnd) {
+    this(context, runner, shard, assignment, Shape.of(assignment.spec()), peerSlots, null, context.loop().nowMs(), onEnd);
+  }
+
+  private Execution(
+      Context context,
+      Runner runner,
+      int shard,
+      Assignment assignment,
+      Shape shape,
+      int peerSlots,
+      @Nullable Long givenLimitMb,
+      long arrivedAtMs,
+      BiConsumer<Execution, Outcome> onEnd) {
     this.context = context;
     this.runner = runner;
     this.shard = shard;
     this.assignment = assignment;
     this.onEnd = onEnd;
-    shape = Shape.of(assignment.spec());
+    this.shape = shape;
     slowableShape = shape.slowable();
-    limitMb = shape.limitMb(runner.memoryMb(), peerSlots);
+    limitMb = givenLimitMb != null ? givenLimitMb : shape.limitMb(runner.memoryMb(), peerSlots);
     ceilingMb = limitMb;
     standing = assignment.standing();
     allowanceMs = assignment.allowanceMs();
-    arrivedAtMs = context.loop().nowMs();
+    this.arrivedAtMs = arrivedAtMs;
     toldAtMs = arrivedAtMs;
+  }
+
+  /** A run of the peer's last process. It must be orphaned, and given a listener. */
+  static Execution recovered(
+      Context context, Runner runner, KeptRuns.KeptClaim claim, RecoveredRun found, Lease lease) {
+    RecoveredRun.Saved saved = found.saved();
+    var progress = Codec.PLAIN.decode(saved.progress(), KeptRuns.KeptProgress.class);
+    long savedAtMicros = context.loop().nowMicros() - saved.stoodMicros() - saved.ranOnMicros();
+    long startedAtMicros = savedAtMicros - progress.activeMicros() - progress.pausedMicros();
+    Assignment assignment = claim.assignment();
+    var execution =
+        new Execution(
+            context, runner, claim.shard(), assignment, Shape.of(assignment.spec()), 0, claim.limitMb(), startedAtMicros / 1000, (_, _) -> {});
+    execution.lease = lease;
+    execution.speed = progress.speed();
+    execution.run =
+        new TaskRun(
+            context,
+            runner,
+            assignment,
+            TaskRun.launchOf(claim.shard(), assignment, claim.opened(), claim.devices(), claim.limitMb()),
+            execution::leaseEndMicros,
+            execution::ended,
+            claim.startedAtWallMicros(),
+            startedAtMicros);
+    execution.run.resume(found, progress, saved.ranOnMicros());
+    return execution;
+  }
+
+  private long leaseEndMicros() {
+    return requireNonNull(lease).endsAtMicros();
+  }
+
+  private void ended(Outcome outcome) {
+    onEnd.accept(this, outcome);
   }
 
   @Override
@@ -322,8 +372,8 @@ final class Execution implements Tenant {
             runner,
             assignment,
             launch(devices),
-            () -> requireNonNull(lease).endsAtMicros(),
-            outcome -> onEnd.accept(this, outcome));
+            this::leaseEndMicros,
+            this::ended);
     run.start(prepared, ceilingMb, speed, lender);
     if (timeLimit != null) {
       run.setTimeLimit(timeLimit.ms());

@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.env.Address;
@@ -87,7 +88,7 @@ public final class Machine {
     checkState(endpoint == null, "%s already runs a process", this);
     ProcessLoop loop = new ProcessLoop(world, this);
     Endpoint network = new Endpoint(world, this, loop);
-    runner = new SimulatedRunner(loop, commands);
+    runner = new SimulatedRunner(loop, commands, poweredOff ? null : runner);
     Environment environment =
         new Environment(
             loop,
@@ -130,6 +131,7 @@ public final class Machine {
     }
     Endpoint closing = endpoint;
     endpoint = null;
+    requireNonNull(runner).freezeForGood();
     closing.loop().kill();
     closing.close();
     disk.loseUnsyncedWrites();

@@ -1,5 +1,7 @@
 package dev.allot.testkit;
 
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -51,7 +53,14 @@ final class SimulatedRunner implements Runner {
   private final Set<Command> live = new LinkedHashSet<>();
   private long leaseEndMicros = Long.MAX_VALUE;
 
-  SimulatedRunner(Loop loop, Commands commands) {
+  private final Set<Handle> handles = new LinkedHashSet<>();
+  private boolean recovered;
+
+  /** {@code last} is that of the machine's last process, unless the power has failed since. */
+  SimulatedRunner(Loop loop, Commands commands, @Nullable SimulatedRunner last) {
+    if (last != null && commands.keepsRuns) {
+      last.handles.forEach(left -> handles.add(new Handle(left)));
+    }
     this.loop = loop;
     this.commands = commands;
     launcher = new SimulatedLauncher(loop, commands);
@@ -111,11 +120,7 @@ final class SimulatedRunner implements Runner {
   }
 
   private Command command(Launch launch, Consumer<Exit> listener) {
-    Consumer<Exit> onExit =
-        exit -> {
-          commands.keptOutput.add(launch.taskId() + "#" + launch.attempt());
-          listener.accept(exit);
-        };
+    Consumer<Exit> onExit = keepingOutput(launch, listener);
     if (commands.launchesFail) {
       Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
       return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
@@ -185,6 +190,129 @@ final class SimulatedRunner implements Runner {
     held.forEach(command -> command.change(() -> {}));
     leaseEndMicros = loop.nowMicros() + forMicros;
     held.forEach(command -> command.change(() -> {}));
+  }
+
+  @Override
+  public boolean keepsRuns() {
+    return commands.keepsRuns;
+  }
+
+  @Override
+  public List<RecoveredRun> recover() {
+    List<RecoveredRun> found = recovered ? List.of() : List.copyOf(handles);
+    recovered = true;
+    return found;
+  }
+
+  /** Does what the janitor does when the process ends. */
+  void freezeForGood() {
+    handles.removeIf(handle -> handle.outcome == null && !handle.holds());
+    for (Handle handle : handles) {
+      if (handle.own) {
+        handle.run.advanceToNow();
+      }
+      if (handle.frozenAtMicros < 0) {
+        handle.frozenAtMicros = Math.clamp(leaseEndMicros, handle.savedAtMicros, loop.nowMicros());
+      }
+    }
+  }
+
+  private final class Handle implements RunHandle, RecoveredRun {
+    private final byte[] claim;
+    private Command run;
+    private boolean own;
+    private byte @Nullable [] progress;
+    private byte @Nullable [] outcome;
+    private long savedAtMicros;
+    private long frozenAtMicros = -1;
+
+    Handle(Command run, byte[] claim) {
+      this.run = run;
+      this.claim = claim;
+      own = true;
+    }
+
+    Handle(Handle left) {
+      run = left.run;
+      claim = left.claim;
+      progress = left.progress;
+      outcome = left.outcome;
+      savedAtMicros = left.savedAtMicros;
+      frozenAtMicros = left.frozenAtMicros;
+    }
+
+    @Override
+    public void save(byte @Nullable [] next) {
+      progress = next;
+      savedAtMicros = loop.nowMicros();
+      frozenAtMicros = -1;
+    }
+
+    @Override
+    public void saveOutcome(byte[] last) {
+      outcome = last;
+    }
+
+    @Override
+    public boolean holds() {
+      return progress != null && !run.ended && !run.storing;
+    }
+
+    @Override
+    public void release() {
+      handles.remove(this);
+    }
+
+    @Override
+    public Saved saved() {
+      return new Saved(
+          claim, outcome, requireNonNullElse(progress, new byte[0]), frozenAtMicros - savedAtMicros, loop.nowMicros() - frozenAtMicros);
+    }
+
+    @Override
+    public RunHandle handle() {
+      return this;
+    }
+
+    @Override
+    public Run resume(Launch launch, Consumer<Exit> onExit) {
+      Command left = run;
+      run = command(launch, onExit, left);
+      own = true;
+      live.add(run);
+      run.freeze();
+      return run;
+    }
+
+    @Override
+    public void discard() {
+      release();
+    }
+  }
+
+  /** Goes on with a command of an earlier process. */
+  private Command command(Launch launch, Consumer<Exit> onExit, Command left) {
+    Command run = new Command(0, left.code, left.useMb, left.computes, keepingOutput(launch, onExit));
+    run.launch = launch;
+    run.beganAtMicros = left.beganAtMicros;
+    run.remainingMicros = left.remainingMicros;
+    run.keptFromCpuMicros = left.keptFromCpuMicros;
+    run.unsureMicros = left.unsureMicros;
+    run.sinceMicros = left.sinceMicros;
+    run.speed = launch.speed();
+    run.frozen = true;
+    run.ignoresTerm = left.ignoresTerm;
+    run.otherRanks = left.otherRanks;
+    run.codeAtTerm = left.codeAtTerm;
+    run.collects = left.collects;
+    return run;
+  }
+
+  private Consumer<Exit> keepingOutput(Launch launch, Consumer<Exit> listener) {
+    return exit -> {
+      commands.keptOutput.add(launch.taskId() + "#" + launch.attempt());
+      listener.accept(exit);
+    };
   }
 
   /** The commands that could act at this moment, also if their peer is stopped. */
@@ -298,6 +426,13 @@ final class SimulatedRunner implements Runner {
     void advance(long micros) {
       beganAtMicros -= micros;
       remainingMicros -= (double) micros;
+    }
+
+    @Override
+    public RunHandle keep(byte[] claim) {
+      var handle = new Handle(this, claim);
+      handles.add(handle);
+      return handle;
     }
 
     @Override
@@ -437,10 +572,7 @@ final class SimulatedRunner implements Runner {
     }
 
     /** A process goes on while its peer is stopped, so what remains may be negative. */
-    private void change(Runnable change) {
-      if (ended) {
-        return;
-      }
+    private void advanceToNow() {
       double passedMicros = (double) (loop.nowMicros() - sinceMicros);
       double ranMicros = ranSinceChangeMicros();
       keptFromCpuMicros += keptSinceChangeMicros();
@@ -448,6 +580,13 @@ final class SimulatedRunner implements Runner {
       sinceMicros = loop.nowMicros();
       remainingMicros -= ranMicros * pace();
       remainingMicros -= remainingMicros < 1 ? passedMicros - ranMicros : 0;
+    }
+
+    private void change(Runnable change) {
+      if (ended) {
+        return;
+      }
+      advanceToNow();
       change.run();
       if (exit != null) {
         exit.cancel();

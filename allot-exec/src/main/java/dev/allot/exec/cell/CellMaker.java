@@ -1,5 +1,11 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.account.EtcMirror;
+import dev.allot.exec.limit.CellGroups;
+import dev.allot.exec.linux.Proxy;
+import dev.allot.exec.host.Vigil;
+import java.util.ArrayList;
+import java.time.Duration;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.JanitorWatch;
@@ -48,9 +54,19 @@ public final class CellMaker implements AutoCloseable {
   /** One folder for all of the account's peers, so that each hides its neighbours' cells too. */
   private static final Path LANDLOCK_CELLS = Path.of(HiddenPaths.REGISTRY + "-cells");
 
-  /** What a host offers. */
+  /**
+   * What a host offers.
+   *
+   * @param keepFor how long held runs wait for the peer's next process; null if none is held
+   */
   public record Means(
-      Isolation isolation, CpuPriority priority, Cgroups parents, LeaseTimer lease) {}
+      Isolation isolation, CpuPriority priority, Cgroups parents, LeaseTimer lease, @Nullable Duration keepFor, @Nullable Inherited inherited) {}
+
+  /**
+   * An earlier launcher's folder and groups, which are frozen. New cells join the kept ones there,
+   * as weights and the limit of all tasks count only among siblings.
+   */
+  public record Inherited(Path cells, Cgroups groups, List<Cell.Saved> kept) {}
 
   private final Isolation isolation;
   private final FilePlans plans;
@@ -66,6 +82,7 @@ public final class CellMaker implements AutoCloseable {
   private final long marginBytes;
   private final int slots;
   private final Janitor janitor;
+  private final @Nullable Vigil vigil;
   private final Zygote zygote;
   private final NameKeeper names;
   private final long allProcesses;
@@ -96,10 +113,11 @@ public final class CellMaker implements AutoCloseable {
     coresPerSlot = Capacity.coresPerSlot(slots);
     // Earlier releases left it there, where it kept the owner from copying the folder.
     Files.deleteIfExists(folder.resolve(BLANK));
-    cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
+    Inherited inherited = means.inherited();
+    cells = inherited != null ? inherited.cells() : Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
     blank = Folders.replace(cells.resolve(BLANK), "", "---------");
     String groupPrefix = groupPrefix(folder);
-    groups = means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
+    groups = inherited != null ? inherited.groups() : means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
     memoryBytes = memoryMb << 20;
     marginBytes = (lastResortMb - memoryMb) << 20;
     leftovers =
@@ -111,11 +129,14 @@ public final class CellMaker implements AutoCloseable {
     janitor = new Janitor(cells, groups.folders());
     try {
       groups.createAsRoots(slots);
-      Janitor.removeAbandoned(groups.siblings(groupPrefix));
+      removeAllBut(inherited == null ? List.of() : inherited.kept(), groupPrefix);
       review();
       groups.limitProcesses(Capacity.lastResortProcesses(hostProcesses, slots));
+      Duration keepFor = means.keepFor();
+      boolean keeps = isolation == Isolation.NAMESPACES && groups.freezer() != null;
+      vigil = keeps && keepFor != null ? Vigil.in(cells, keepFor) : null;
       zygote =
-          Zygote.start(new JanitorWatch(means.lease(), groups.freezerOfAll(), janitor.command()));
+          Zygote.start(new JanitorWatch(means.lease(), groups.freezerOfAll(), vigil, janitor.command()));
     } catch (IOException e) {
       janitor.clean(List::of);
       throw e;
@@ -127,8 +148,62 @@ public final class CellMaker implements AutoCloseable {
     }
     try {
       zygote.run(inheritanceOfEveryCell());
+      if (inherited != null) {
+        groups.thaw();
+      }
     } catch (IOException e) {
       close();
+      throw e;
+    }
+  }
+
+  /** Freezes each kept cell by itself, and removes all others that earlier launchers left. */
+  private void removeAllBut(List<Cell.Saved> kept, String groupPrefix) throws IOException {
+    List<Path> abandoned = new ArrayList<>(groups.siblings(groupPrefix));
+    abandoned.addAll(groups.children());
+    List<Path> folders = new ArrayList<>(Folders.list(cells));
+    for (Cell.Saved cell : kept) {
+      var _ = new CellGroups(groups.cell(cell.name()), weights).setFrozen(true);
+      abandoned.removeAll(groups.cell(cell.name()).folders());
+      folders.remove(Path.of(cell.folder()));
+    }
+    Janitor.removeAbandoned(abandoned);
+    for (Path folder : folders) {
+      if (Files.isDirectory(folder) && !folder.endsWith(EtcMirror.ETC.getFileName())) {
+        Folders.wipe(folder);
+      }
+    }
+  }
+
+  /** Null if its cells end with this process. */
+  public @Nullable Vigil vigil() {
+    return vigil;
+  }
+
+  public Cgroups groups() {
+    return groups;
+  }
+
+  /** Its plan is empty, so every secret is covered again, as one may have been replaced. */
+  public Cell reattach(Cell.Saved saved, Descriptor connection, Descriptor ofOutput, Descriptor ofErrors)
+      throws IOException {
+    var files = new CellFiles(Path.of(saved.folder()), Path.of(saved.inside()), null);
+    Cell cell =
+        new Cell(
+            saved.name(),
+            Proxy.at(connection).succeededBy(saved.firstPid()),
+            zygote,
+            isolation,
+            FilePlan.NONE,
+            files,
+            groups.cell(saved.name()),
+            weights,
+            new Namespaces(FilePlan.NONE, files, blank, names));
+    try {
+      cell.reattach(saved, ofOutput, ofErrors);
+      return cell;
+    } catch (IOException e) {
+      destroy(cell);
       throw e;
     }
   }
@@ -248,7 +323,7 @@ public final class CellMaker implements AutoCloseable {
           case LANDLOCK -> landlock(plan, onHost);
           case NONE -> Confinement.NONE;
         };
-    Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), weights, confinement);
+    Cell cell = new Cell(name, null, zygote, isolation, plan, files, groups.cell(name), weights, confinement);
     try {
       cell.setUp();
       return cell;

@@ -1,5 +1,8 @@
 package dev.allot.exec.cell;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import dev.allot.api.Since;
 import static dev.allot.exec.linux.Linux.CLOCK_MONOTONIC;
 
 import dev.allot.exec.host.CannotRun;
@@ -72,9 +75,11 @@ public final class Spawn {
   private final int serversReport = list.output(Long.BYTES);
 
   private final CallList.@Nullable Call readReport;
-  private final CallList.Call reaped;
 
-  private final CallList.Call anyLeft;
+  // The places of two calls' results.
+  private final int reapedPid;
+  private final int anyLeft;
+
   private final CallList.@Nullable Call gaveUp;
 
   private @Nullable LaunchGate gate;
@@ -161,7 +166,8 @@ public final class Spawn {
         list.words(0, SPILL_PERIOD_NANOS),
         Linux.SIGSET_BYTES);
     list.mark(waiting);
-    reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
+    CallList.Call reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
+    reapedPid = reaped.result();
     reaped.comparedWith(resumes ? list.words(serverPid) : mainPid).ifEqual(report);
     readReport = server == null ? null : ForkServer.readReport(list, serversReport, reported);
     peekAtChildren().ifLess(report);
@@ -182,7 +188,7 @@ public final class Spawn {
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
     list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, total);
 
-    anyLeft = peekAtChildren().ifLess(empty);
+    anyLeft = peekAtChildren().ifLess(empty).result();
     list.reply().then(waiting);
     list.mark(reported);
     if (server != null) {
@@ -201,6 +207,36 @@ public final class Spawn {
     if (!list.fits()) {
       throw new CannotRun("its arguments and environment are too long");
     }
+  }
+
+  /**
+   * What a later process needs to read the replies of a task that has been launched.
+   *
+   * @param fixedEnd the last of the places that are the same in each list, as a check on those
+   */
+  @Since(7)
+  public record Saved(
+      int fixedEnd, int reapedPid, int anyLeft, int replyBytes, long mainPid, List<Long> relayPids, long launchedAtNanos) {}
+
+  public Saved saved() {
+    return new Saved(
+        serversReport, reapedPid, anyLeft, list.replyBytes(), mainPidInCell, relayPids(), requireNonNull(launch).atNanos());
+  }
+
+  /** Goes on reading the replies to a list that an earlier process sent. */
+  Spawn(Command command, Saved saved) {
+    checkArgument(saved.fixedEnd() == serversReport, "its cell replies in another format");
+    this.command = command;
+    server = null;
+    resumes = false;
+    readReport = null;
+    gaveUp = null;
+    reapedPid = saved.reapedPid();
+    anyLeft = saved.anyLeft();
+    var _ = list.output(saved.replyBytes() - list.replyBytes());
+    mainPidInCell = saved.mainPid();
+    laterRelays = saved.relayPids();
+    launch = new Launch(saved.launchedAtNanos(), 0);
   }
 
   /** Spills the pipes that are full, and tells when one comes to stay full or ceases to. */
@@ -334,7 +370,7 @@ public final class Spawn {
     }
     peerFault = reply.failure();
     boolean reported = readReport != null && reply.of(readReport) > 0;
-    cellEmpty = peerFault != null || reported || reply.of(anyLeft) < 0;
+    cellEmpty = peerFault != null || reported || reply.at(anyLeft) < 0;
     if (peerFault != null) {
       return true;
     }
@@ -358,15 +394,15 @@ public final class Spawn {
     }
     int signal = (int) reply.at(status) & 0x7f;
     // A task can make its parent its tracer, and then its stops are reported too.
-    if (reply.of(reaped) == 0 || signal == STOPPED) {
+    if (reply.at(reapedPid) == 0 || signal == STOPPED) {
       return true;
     }
     // A server's figure includes its earlier tasks.
-    if (!resumes || reply.of(reaped) != mainPidInCell) {
+    if (!resumes || reply.at(reapedPid) != mainPidInCell) {
       largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
     }
     wholeLifeNanos = launch.ageNanos();
-    if (!mainEnded && reply.of(reaped) == mainPidInCell) {
+    if (!mainEnded && reply.at(reapedPid) == mainPidInCell) {
       mainEnded = true;
       lifeNanos = wholeLifeNanos;
       mainSignal = signal;
@@ -467,7 +503,7 @@ public final class Spawn {
 
   /** Why an output file lacks some of what the task wrote, or null. */
   public @Nullable String outputFailure(RunOutput output) {
-    return command.relays() == null ? null : OutputRelays.failureIn(command.idleOf(output));
+    return command.hasOutputFiles() ? OutputRelays.failureIn(command.idleOf(output)) : null;
   }
 
   public boolean mainEnded() {

@@ -40,6 +40,7 @@ public final class Entrance {
   private record Admitted(ExecRequest request, long atNanos) {}
 
   private final int most;
+  private final Runnable onEntry;
   private final Map<String, Admitted> tickets = new HashMap<>();
   private final Set<EnteredCommand> entered = new HashSet<>();
   private @Nullable Place place;
@@ -47,7 +48,9 @@ public final class Entrance {
   private boolean used;
   private long cpuMicros;
 
-  public Entrance(int slots) {
+  /** {@code onEntry} comes before each command is started. */
+  public Entrance(int slots, Runnable onEntry) {
+    this.onEntry = onEntry;
     most = slots + MOST_BEYOND_SLOTS;
   }
 
@@ -97,6 +100,7 @@ public final class Entrance {
   }
 
   private EnteredCommand start(EnteredCommand command, Executor threads) {
+    onEntry.run();
     entered.add(command);
     threads.execute(command::run);
     return command;

@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  * thaws the group of all cells, so no late freeze can overtake a thaw.
  *
  * @param freezer null if there is none, and a lapse then ends every cell
+ * @param vigil null if the cells end with the peer
  * @param cleaner the words of the program that cleans up, if any
  */
-public record JanitorWatch(LeaseTimer lease, @Nullable Freezer freezer, List<String> cleaner) {
+public record JanitorWatch(LeaseTimer lease, @Nullable Freezer freezer, @Nullable Vigil vigil, List<String> cleaner) {
   /** Tells the janitor that the zygote or the peer has ended. Nobody sends this one by habit. */
   static final int END_SIGNAL = 60;
 
@@ -50,17 +51,21 @@ public record JanitorWatch(LeaseTimer lease, @Nullable Freezer freezer, List<Str
   }
 
   /** Adds the calls that hold the lease. They go on to the next once the cells must end. */
-  void addHoldLease(CallList list) {
+  void addHoldLease(CallList list, CallList.Call zygote) {
     CallList.Label held = new CallList.Label();
     CallList.Label lapsed = new CallList.Label();
     CallList.Label over = new CallList.Label();
+    CallList.Label gone = vigil == null ? over : new CallList.Label();
+    CallList.Label frozen = vigil == null ? over : new CallList.Label();
+    int frozenAt = list.words(0, 0);
     int ends = list.integers(ENDS, POLLIN);
     int timer = list.integers(TIMER, POLLIN);
     int atOnce = list.words(0, 0);
     list.mark(held);
     list.call(Syscall.PPOLL, list.integers(ENDS, POLLIN, TIMER, POLLIN), 2).ifLess(held);
     if (freezer != null) {
-      list.call(Syscall.PPOLL, ends, 1, atOnce).ifGreater(over);
+      list.call(Syscall.CLOCK_GETTIME, Linux.CLOCK_MONOTONIC, frozenAt);
+      list.call(Syscall.PPOLL, ends, 1, atOnce).ifGreater(gone);
       list.write(freezer.file(), freezer.frozen()).forEach(call -> call.ifLess(over));
       list.mark(lapsed);
       list.call(
@@ -69,10 +74,16 @@ public record JanitorWatch(LeaseTimer lease, @Nullable Freezer freezer, List<Str
               0,
               list.words(0, LAPSED_LOOK_NANOS),
               SIGSET_BYTES)
-          .ifGreater(over);
+          .ifGreater(frozen);
       list.call(Syscall.PPOLL, timer, 1, atOnce).ifLess(lapsed).ifGreater(lapsed);
       list.write(freezer.file(), freezer.thawed()).forEach(call -> call.ifLess(over));
       list.call(Syscall.GETPID).then(held);
+      if (vigil != null) {
+        list.mark(gone);
+        list.write(freezer.file(), freezer.frozen()).forEach(call -> call.ifLess(over));
+        list.mark(frozen);
+        vigil.addCalls(list, frozenAt, zygote);
+      }
     }
     list.mark(over);
   }

@@ -155,6 +155,14 @@ public final class Namespaces implements Confinement {
     firstPid = pids.take();
   }
 
+  @Override
+  public void reattach(long pid, TaskUser user) {
+    if (user.role() == TaskUser.Role.LANE) {
+      // The host's lists may have changed while no peer watched them.
+      names.add(files, pid, user.account(), -1);
+    }
+  }
+
   /** Returns the namespace's limit on pids. */
   private long prepareForFirstTask(Proxy first, TaskUser user) throws IOException {
     CallList list = new CallList();

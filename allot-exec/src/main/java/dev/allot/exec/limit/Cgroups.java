@@ -1,5 +1,6 @@
 package dev.allot.exec.limit;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -82,6 +83,36 @@ public record Cgroups(
   public Cgroups roots(String name, Path pool) throws IOException {
     Cgroup cpuParent = cpu == null || cpu.unified() ? cpu : SharedCores.below(cpu, pool);
     return child(name, child(cpuParent, name));
+  }
+
+  /** For {@link #parse}. */
+  public List<String> words() {
+    return Stream.of(memory, pids, cpu, freezer, oldFreezer)
+        .map(group -> group == null ? "" : (group.unified() ? "2" : "1") + group.folder())
+        .toList();
+  }
+
+  public static Cgroups parse(List<String> words) {
+    IntFunction<@Nullable Cgroup> at =
+        index -> {
+          String word = words.get(index);
+          return word.isEmpty() ? null : new Cgroup(Path.of(word.substring(1)), word.startsWith("2"));
+        };
+    return new Cgroups(at.apply(0), at.apply(1), at.apply(2), at.apply(3), at.apply(4));
+  }
+
+  /** The groups directly below these. */
+  public List<Path> children() throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path folder : folders()) {
+      Folders.list(folder).stream().filter(Files::isDirectory).forEach(found::add);
+    }
+    return found;
+  }
+
+  /** Only for roots whose last janitor has frozen them, and will never do so again. */
+  public void thaw() throws IOException {
+    requireNonNull(freezer).write("cgroup.freeze", "0");
   }
 
   /** Names a cell's groups, of these roots. */

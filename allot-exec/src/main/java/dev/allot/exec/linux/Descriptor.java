@@ -1,5 +1,7 @@
 package dev.allot.exec.linux;
 
+import java.util.Arrays;
+import java.util.ArrayList;
 import static dev.allot.exec.linux.Libc.check;
 import static dev.allot.exec.linux.Libc.syscall;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -22,6 +24,8 @@ public final class Descriptor implements AutoCloseable {
   static final int SOL_SOCKET = 1;
   static final int SCM_RIGHTS = 1;
   private static final int O_RDWR = 2;
+  private static final int SEEK_CUR = 1;
+  private static final int SPLICE_F_NONBLOCK = 2;
   private static final int F_SETFL = 4;
   private static final int F_GETLK = 5;
   private static final int F_OFD_GETLK = 36;
@@ -118,6 +122,19 @@ public final class Descriptor implements AutoCloseable {
     }
   }
 
+  public static Descriptor connect(Path path) throws IOException {
+    int type = Linux.SOCK_STREAM | Linux.O_CLOEXEC;
+    Descriptor socket = of("socket", syscall(Syscall.SOCKET, Linux.AF_UNIX, type));
+    try (Descriptor folder = open(path.resolveSibling("."), Linux.O_PATH)) {
+      byte[] address = socketAddress(folder.number, String.valueOf(path.getFileName()));
+      check("connect", syscall(Syscall.CONNECT, socket.number, Libc.inBuffer(address), address.length));
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
   /** It goes through the open folder, as an address holds only 108 bytes. */
   public static byte[] socketAddress(int folder, String name) {
     return ((char) Linux.AF_UNIX + "\0/proc/self/fd/" + folder + "/" + name).getBytes(UTF_8);
@@ -163,6 +180,10 @@ public final class Descriptor implements AutoCloseable {
     syscall(Syscall.TIMERFD_SETTIME, number, 0, Libc.bufferAddress());
   }
 
+  public static Descriptor inMemory(String name) throws IOException {
+    return of("memfd_create", createInMemory(name, 0));
+  }
+
   /** A file in memory that nobody can change. */
   public static Descriptor sealed(String name, byte[] content) throws IOException {
     return seal(createInMemory(name, 0), content);
@@ -183,7 +204,7 @@ public final class Descriptor implements AutoCloseable {
   private static Descriptor seal(long created, byte[] content) throws IOException {
     Descriptor file = new Descriptor(check("memfd_create", created));
     try {
-      file.write(Syscall.PWRITE64, ByteBuffer.wrap(content));
+      file.writeAt(0, ByteBuffer.wrap(content));
       check("seal", syscall(Syscall.FCNTL, file.number, F_ADD_SEALS, NO_CHANGE_EVER));
       return file;
     } catch (IOException e) {
@@ -281,6 +302,39 @@ public final class Descriptor implements AutoCloseable {
     return Libc.buffer().limit((int) check("read", count));
   }
 
+  /** Fewer only at the file's end. */
+  public byte[] readAt(long offset, int count) throws IOException {
+    ByteBuffer all = ByteBuffer.allocate(count);
+    while (all.hasRemaining()) {
+      ByteBuffer piece = readAt(offset + all.position());
+      if (!piece.hasRemaining()) {
+        break;
+      }
+      all.put(piece.limit(Math.min(piece.limit(), all.remaining())));
+    }
+    return Arrays.copyOf(all.array(), all.position());
+  }
+
+  /** As {@link #read} of a pipe, but in the same step the bytes are put in the file too. */
+  public @Nullable ByteBuffer readThrough(Descriptor file, long offset) throws IOException {
+    Libc.buffer().putLong(offset);
+    long count =
+        syscall(Syscall.SPLICE, number, 0, file.number, Libc.bufferAddress(), Libc.BUFFER_BYTES, SPLICE_F_NONBLOCK);
+    if (count == -Linux.EAGAIN) {
+      return Libc.buffer().limit(0);
+    }
+    return check("splice", count) == 0 ? null : file.readAt(offset);
+  }
+
+  /** All copies of a descriptor have one position. */
+  public long position() throws IOException {
+    return check("lseek", syscall(Syscall.LSEEK, number, 0, SEEK_CUR));
+  }
+
+  public void setPosition(long offset) throws IOException {
+    check("lseek", syscall(Syscall.LSEEK, number, offset));
+  }
+
   public void truncate() throws IOException {
     check("ftruncate", syscall(Syscall.FTRUNCATE, number, 0));
   }
@@ -295,7 +349,11 @@ public final class Descriptor implements AutoCloseable {
   }
 
   public void write(ByteBuffer bytes) throws IOException {
-    write(Syscall.WRITE, bytes);
+    write(Syscall.WRITE, bytes, 0);
+  }
+
+  public void writeAt(long offset, ByteBuffer bytes) throws IOException {
+    write(Syscall.PWRITE64, bytes, offset);
   }
 
   /** Takes from the buffer what can be written with no wait. */
@@ -308,11 +366,11 @@ public final class Descriptor implements AutoCloseable {
     }
   }
 
-  private void write(Syscall call, ByteBuffer bytes) throws IOException {
+  private void write(Syscall call, ByteBuffer bytes, long offset) throws IOException {
     for (int at = 0; at < bytes.limit(); ) {
       int count = Math.min(bytes.limit() - at, Libc.BUFFER_BYTES);
       Libc.buffer().put(0, bytes, at, count);
-      at += (int) check("write", syscall(call, number, Libc.bufferAddress(), count, at));
+      at += (int) check("write", syscall(call, number, Libc.bufferAddress(), count, offset + at));
     }
   }
 
@@ -334,19 +392,29 @@ public final class Descriptor implements AutoCloseable {
 
   /** Waits for the one descriptor that a {@link CallList#pass} sends. */
   public Descriptor take() throws IOException {
+    return take(1).getFirst();
+  }
+
+  /** The same for at least one and up to so many. */
+  public List<Descriptor> take(int most) throws IOException {
     long start = Libc.bufferAddress();
-    ByteBuffer buffer = Libc.buffer().putLong(0).putLong(0).putLong(0).putLong(0);
+    ByteBuffer buffer = Libc.buffer();
+    buffer.put(new byte[(Math.ceilDiv(controlBytes(most), Long.BYTES) + 1) * Long.BYTES]);
     long vector = start + buffer.position();
     buffer.putLong(vector - Long.BYTES).putLong(1);
     long message = start + buffer.position();
-    for (long field : messageHeader(vector, start, controlBytes(1))) {
+    for (long field : messageHeader(vector, start, controlBytes(most))) {
       buffer.putLong(field);
     }
     check("recvmsg", syscall(Syscall.RECVMSG, number, message, MSG_CMSG_CLOEXEC));
-    if (buffer.getLong(0) != controlBytes(1) || buffer.getInt(12) != SCM_RIGHTS) {
+    if (buffer.getLong(0) < controlBytes(1) || buffer.getInt(12) != SCM_RIGHTS) {
       throw new IOException("no descriptor came");
     }
-    return new Descriptor(buffer.getInt(CONTROL_HEADER_BYTES));
+    List<Descriptor> taken = new ArrayList<>();
+    for (int at = CONTROL_HEADER_BYTES; at < buffer.getLong(0); at += Integer.BYTES) {
+      taken.add(new Descriptor(buffer.getInt(at)));
+    }
+    return taken;
   }
 
   static int controlBytes(int descriptors) {

@@ -1,5 +1,6 @@
 package dev.allot.exec.output;
 
+import java.util.List;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ListenableFutureTask;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,7 +26,7 @@ public final class OutputPipe implements AutoCloseable {
   /** A shorter wait is the price of printing fast, and is the task's own time. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final Descriptor.Pair ends = Descriptor.pipe();
+  private final Descriptor.Pair ends;
   private final OutputLog log;
   private final Runnable wake;
   private volatile boolean heldBack;
@@ -37,12 +38,67 @@ public final class OutputPipe implements AutoCloseable {
   private volatile boolean awaited;
   private volatile long movedAtNanos;
 
-  public OutputPipe(OutputLog log, SpillFile spill, Executor copier, Runnable wake)
+  private @Nullable Descriptor transit;
+  private long spillMark;
+
+  /**
+   * What a later process needs, to go on with no byte lost or repeated.
+   *
+   * @param transit has the last piece that left the pipe, at its offset in the stream. Its position
+   *     is one more than the offset at which the spill file begins, or 0 if none of that is read.
+   */
+  public record Kept(Descriptor.Pair ends, Descriptor spill, Descriptor transit) {
+    public static final int DESCRIPTORS = 4;
+
+    public static Kept of(List<Descriptor> all) {
+      return new Kept(new Descriptor.Pair(all.get(0), all.get(1)), all.get(2), all.get(3));
+    }
+  }
+
+  /** With {@code kept}, it goes on where an earlier process ended, which uses the disk. */
+  public OutputPipe(OutputLog log, SpillFile spill, @Nullable Kept kept, Executor copier, Runnable wake)
       throws IOException {
     this.copier = copier;
     this.log = log;
     this.spill = spill;
     this.wake = wake;
+    ends = kept == null ? Descriptor.pipe() : kept.ends();
+    if (kept != null) {
+      transit = kept.transit();
+      log.reopen();
+      var _ = log.append(transit.readAt(log.totalBytes()));
+      spillMark = transit.position();
+      spill.resumeAt(spillMark == 0 ? 0 : log.totalBytes() - (spillMark - 1));
+      spilled = true;
+    }
+  }
+
+  /** From now on a crash loses no byte. Returns what {@link Kept#of} takes. */
+  public synchronized List<Descriptor> keep() throws IOException {
+    log.keepOnDisk();
+    Descriptor made = Descriptor.inMemory("allot-output");
+    transit = made;
+    markSpill(0);
+    return List.of(ends.near(), ends.far(), spill.descriptor(), made);
+  }
+
+  private void markSpill(int unloggedBytes) throws IOException {
+    if (transit != null) {
+      long logged = spill.readUpTo() - unloggedBytes;
+      long mark = spill.readUpTo() == 0 ? 0 : 1 + log.totalBytes() - logged;
+      if (mark != spillMark) {
+        transit.setPosition(mark);
+        spillMark = mark;
+      }
+    }
+  }
+
+  private @Nullable ByteBuffer readPipe() throws IOException {
+    if (transit == null) {
+      return ends.near().read();
+    }
+    transit.truncate();
+    return ends.near().readThrough(transit, log.totalBytes());
   }
 
   public Descriptor tasksEnd() throws IOException {
@@ -131,13 +187,14 @@ public final class OutputPipe implements AutoCloseable {
   }
 
   /** Returns the count of bytes. */
-  public int copy() throws IOException {
+  public synchronized int copy() throws IOException {
     if (!spill.tryLock()) {
       return 0;
     }
     ByteBuffer earlier = spill.take();
     spilled = earlier != null;
-    ByteBuffer bytes = earlier != null ? earlier : ends.near().read();
+    markSpill(earlier == null ? 0 : earlier.remaining());
+    ByteBuffer bytes = earlier != null ? earlier : readPipe();
     if (earlier == null) {
       // Before the log's disk is used, where a stall is likeliest.
       spill.unlock();
@@ -172,6 +229,9 @@ public final class OutputPipe implements AutoCloseable {
       spill.unlock();
       ends.near().close();
       ends.far().close();
+      if (transit != null) {
+        transit.close();
+      }
     }
   }
 }

@@ -1,5 +1,11 @@
 package dev.allot.exec.run;
 
+import java.util.stream.Stream;
+import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.output.OutputPipe;
+import dev.allot.env.RunHandle;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -63,7 +69,9 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private final Runner.Launch launch;
   private final RunOutput output;
   private final Executor loop;
-  private final @Nullable FileSupply files;
+  private final KeptRun kept;
+  private final @Nullable FoundRun found;
+  private @Nullable FileSupply files;
   private final @Nullable PeerImages images;
   private final DesiredState desired;
   private final RightOfWay rightOfWay;
@@ -95,9 +103,13 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       Executor loop,
       RightOfWay rightOfWay,
       @Nullable FileSupply files,
-      @Nullable PeerImages images) {
+      @Nullable PeerImages images,
+      KeptRun kept,
+      @Nullable FoundRun found) {
+    this.kept = kept;
+    this.found = found;
     times = new RunTimes(leaseTimer);
-    entrance = new Entrance(launch.slots());
+    entrance = new Entrance(launch.slots(), kept::bar);
     desired = new DesiredState(launch.slots());
     this.rightOfWay = rightOfWay;
     this.images = images;
@@ -111,6 +123,25 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   public void go(double speed) {
     times.ask();
     desired.go(speed);
+    if (found != null) {
+      times.resume(found.parts(), found.gauges());
+      freeze();
+    }
+  }
+
+  /** For a recovered run, which may be older than the peer's supply. It comes before that runs. */
+  public void useFileStore(FileSupply supply) {
+    files = supply;
+  }
+
+  /** A fork server's cell and an image's lease are known only to this process. */
+  @Override
+  public @Nullable RunHandle keep(byte[] claim) {
+    if (launch.process().image() != null || launch.process().forkServer() != null) {
+      return null;
+    }
+    kept.begin(claim);
+    return kept;
   }
 
   @Override
@@ -210,7 +241,11 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   @Override
   public long keptFromCpuMs() {
     Supervision seen = supervision;
-    return seen == null ? 0 : seen.cpu().keptFromCpuMs();
+    return seen == null ? earlier().keptFromCpuMs() : seen.cpu().keptFromCpuMs();
+  }
+
+  private KeptRun.Gauges earlier() {
+    return found == null ? KeptRun.Gauges.NONE : found.gauges();
   }
 
   @Override
@@ -321,7 +356,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   /** False if the command surely never began. */
   public boolean mayHaveRun() {
     Supervision seen = supervision;
-    return seen != null && seen.started() && !refusedByCell;
+    return found != null || (seen != null && seen.started() && !refusedByCell);
   }
 
   /** Whether it ran, and for less than this. Only the thread that executed it may ask. */
@@ -333,7 +368,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
   public Runner.Exit execute(Launcher launcher) throws IOException {
     try {
-      if (!desired.awaitStart() || !fetchImage(launcher)) {
+      if (found == null && (!desired.awaitStart() || !fetchImage(launcher))) {
         return neverBegun();
       }
       String sealed = Sealer.problem(launch.process().env());
@@ -349,7 +384,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
               Gpus.minorsOf(requireNonNullElse(launch.gpus(), "")),
               image == null ? null : image.root());
       Leftovers leftovers = launcher.cellMaker().leftovers();
-      leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
+      leftoverBytes = found != null ? 0 : leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
       try {
         return executeFor(tenant, launcher);
       } finally {
@@ -363,6 +398,9 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
     } finally {
+      if (found != null && supervision == null) {
+        found.destroy(launcher.cellMaker());
+      }
       Staging staged = staging;
       if (staged != null) {
         staged.close();
@@ -410,6 +448,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
     var staged = new Staging(files, launch, this::stopWanted);
     staging = staged;
+    if (found != null) {
+      staged.setPlaced(found.parts().inputBytes());
+      return true;
+    }
     try {
       boolean fetched = staged.placeIn(cell.files(), owner);
       if (launch.process().needsFileStore()) {
@@ -455,7 +497,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
     var cellLimits = new CellGroups.Limits(memoryBytes, processLimit);
     ForkServer.Kind kind = kindOfServer(cellLimits);
-    Cell cell = launcher.cells().take(tenant, cellLimits, kind, this);
+    Cell cell = found != null ? launcher.cells().takeOver(found.cell(), tenant) : launcher.cells().take(tenant, cellLimits, kind, this);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
     var note = new KillNote(launch);
@@ -465,22 +507,25 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       if (kind != null) {
         cell.admitServer(kind);
       }
+      boolean filtersGpus = found != null ? found.parts().cell().filtersGpus() : launcher.cellMaker().keepToGpus(cell, tenant.gpus());
       Map<String, String> ofCell =
-          launcher.cellMaker().keepToGpus(cell, tenant.gpus())
+          filtersGpus
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
       Map<String, String> ofSteps = JobSteps.variablesFor(launch.process().env(), cell.files());
       Map<String, String> own = new HashMap<>(ofCell);
       own.putAll(ofSteps);
       Command command = new Command(launch, tenant.user(), cell.files(), own, image);
-      cell.files().prepare(tenant.user().account(), launch.process().script());
+      if (found == null) {
+        cell.files().prepare(tenant.user().account(), launch.process().script());
+      }
       if (!fetchFiles(cell, tenant.user().account())) {
         return neverBegun();
       }
       Spawn spawn =
-          cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
+          found != null ? cell.resume(command, tenant.user(), found.parts().spawn()) : cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
       // A hung disk may have held up the steps above until the task was given to another peer.
-      if (!desired.awaitStart()) {
+      if (found == null && !desired.awaitStart()) {
         return neverBegun();
       }
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
@@ -495,7 +540,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       cell.groups().setKillsAll(!launch.policy().survivesOom());
       Supervision begun =
           new Supervision(
-              cell, spawn, desired, times, share, limits, new LeftoverGrace(launch), note);
+              cell, spawn, desired, times, share, limits, new LeftoverGrace(launch), note, kept, found);
       supervision = begun;
       long beganAtNanos = System.nanoTime();
       entrance.open(new Entrance.Place(launcher.cellMaker(), cell, tenant, command));
@@ -506,10 +551,18 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
                   cell, entrance, command.variables(), spawn::setRelays, launcher.background());
       jobSteps = steps;
       try (steps) {
+        if (steps != null && found != null) {
+          var _ = steps.whenCalled(kept::bar);
+          steps.resumeRelays(found.ofRelays());
+        }
         if (steps != null) {
           steps.open(tenant.user().account());
         }
-        begun.run(launch.process().stdinBytes(), output, launcher.background());
+        begun.run(
+            launch.process().stdinBytes(),
+            output,
+            launcher.background(),
+            (stdout, stderr) -> hold(launcher, begun, spawn, stdout, stderr));
       } finally {
         entrance.close();
       }
@@ -552,6 +605,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       reusable =
           !interrupted
               && !entrance.wasUsed()
+              && !begun.wasHeld()
               && begun.leftCellReady()
               && breach == null
               && shortage == null
@@ -577,12 +631,34 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
   }
 
+  private void hold(Launcher launcher, Supervision seen, Spawn spawn, OutputPipe stdout, OutputPipe stderr) {
+    JobSteps steps = jobSteps;
+    List<Descriptor> ofRelays = steps == null ? List.of() : steps.whenCalled(kept::bar);
+    Staging staged = staging;
+    var parts =
+        new KeptRun.Parts(
+            seen.cell().saved(),
+            spawn.saved(),
+            seen.cpu().earlierCpuMicros(),
+            times.goAtNanos(),
+            times.beganAtNanos(),
+            staged == null ? 0 : staged.inputBytes());
+    kept.hold(
+        launcher.cellMaker(),
+        seen.cell(),
+        parts,
+        () -> Stream.of(stdout.keep(), stderr.keep(), ofRelays).flatMap(List::stream).toList());
+  }
+
   private boolean endedWithMachine(Launcher launcher, Supervision seen, long beganAtNanos)
       throws InterruptedException {
     int code = seen.code();
     // A kill that came too late to end it says nothing of why it ended.
     if (seen.terminated() || (desired.killWanted() && code == Spawn.KILLED)) {
       return false;
+    }
+    if (seen.killedInAbsence()) {
+      return true;
     }
     // Only with no isolation can a task kill its cell's first process itself.
     if (seen.lostCell() && launcher.cellMaker().isolation() != Isolation.NONE) {

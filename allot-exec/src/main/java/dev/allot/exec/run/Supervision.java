@@ -1,5 +1,8 @@
 package dev.allot.exec.run;
 
+import java.util.function.BiConsumer;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.api.TaskSignal;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
@@ -49,9 +52,12 @@ final class Supervision {
   private final LimitWatch limits;
   private final LeftoverGrace grace;
   private final KillNote note;
+  private final KeptRun kept;
+  private final @Nullable FoundRun found;
 
   private final List<Runnable> askers = new ArrayList<>();
   private boolean started;
+  private boolean held;
   private boolean frozen;
   private boolean whollyFrozen;
   private boolean frozenInAbsence;
@@ -73,7 +79,11 @@ final class Supervision {
       CpuShare share,
       LimitWatch limits,
       LeftoverGrace grace,
-      KillNote note) {
+      KillNote note,
+      KeptRun kept,
+      @Nullable FoundRun found) throws IOException {
+    this.kept = kept;
+    this.found = found;
     this.note = note;
     this.grace = grace;
     this.cell = cell;
@@ -82,6 +92,12 @@ final class Supervision {
     this.times = times;
     cpu = new CpuWatch(cell, spawn, share);
     this.limits = limits;
+    if (found != null) {
+      started = true;
+      held = true;
+      cpu.resume(found.parts(), found.gauges());
+      limits.resume(found.gauges().peakBytes());
+    }
   }
 
   /** False if the command surely never began. */
@@ -97,6 +113,16 @@ final class Supervision {
   /** Whether the cell's first process was killed, and took unfinished work with it. */
   boolean lostCell() {
     return lostCell && (!spawn.mainEnded() || cutShort());
+  }
+
+  /** Whether it was killed while it had no peer, as by a service manager. */
+  boolean killedInAbsence() {
+    return found != null && !everThawed && !killing && spawn.code() == Spawn.KILLED;
+  }
+
+  /** Whether another process may have the cell's connection. */
+  boolean wasHeld() {
+    return held;
   }
 
   long lifeNanos() {
@@ -143,22 +169,33 @@ final class Supervision {
     return limits;
   }
 
-  /** Returns when the cell is empty, or must be destroyed to be sure of it. */
-  void run(byte[] input, RunOutput output, Executor copier)
+  /**
+   * Returns when the cell is empty, or must be destroyed to be sure of it.
+   *
+   * @param hold is called once, if the run is to outlive the peer
+   */
+  void run(byte[] input, RunOutput output, Executor copier, BiConsumer<OutputPipe, OutputPipe> hold)
       throws IOException, InterruptedException {
     try (OutputPipe stdout =
-            new OutputPipe(output.stdout(), cell.spillOf(1), copier, desired::wake);
+            new OutputPipe(output.stdout(), cell.spillOf(1), found == null ? null : found.stdout(), copier, desired::wake);
         OutputPipe stderr =
-            new OutputPipe(output.stderr(), cell.spillOf(2), copier, desired::wake);
+            new OutputPipe(output.stderr(), cell.spillOf(2), found == null ? null : found.stderr(), copier, desired::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
-      cpu.prepare();
-      spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
-      begin();
+      if (found == null) {
+        cpu.prepare();
+        spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
+        begin();
+      }
+      cpu.begin();
       desired.setAlarm(alarm);
       try {
-        follow(stdout, stderr, alarm);
+        try {
+          follow(stdout, stderr, alarm, () -> save(output, () -> hold.accept(stdout, stderr)));
+        } finally {
+          kept.detach();
+        }
         stdout.awaitCopy();
         stderr.awaitCopy();
         if (stdout.hasSpill() || stderr.hasSpill()) {
@@ -200,10 +237,26 @@ final class Supervision {
           });
     }
     started = gate == null || gate.opened();
-    cpu.begin();
   }
 
-  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {
+  private void save(RunOutput output, Runnable hold) {
+    if (output.diskFailed()) {
+      kept.bar();
+    }
+    kept.saveGauges(
+        new KeptRun.Gauges(
+            cpu.keptFromCpuMs(),
+            cpu.unsureMs(),
+            limits.peakBytes(),
+            output.heldBackMs() + times.movingFilesMs(),
+            times.heldUpMicros()));
+    if (!held) {
+      held = true;
+      hold.run();
+    }
+  }
+
+  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm, Runnable save) throws IOException {
     boolean stoodStill = false;
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
       // After SIGTERM, the worker says how long the processes have to save their work.
@@ -229,9 +282,13 @@ final class Supervision {
       if ((ready & 16) != 0) {
         limits.onShortage();
       }
-      if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
-        lostCell = true;
-        return;
+      if ((ready & 1) != 0) {
+        kept.beforeReply();
+        if (!spawn.receive(cell.first())) {
+          lostCell = true;
+          return;
+        }
+        kept.afterReply(spawn.mainEnded() || spawn.cellEmpty());
       }
       // The kernel looks at the pipes after the connection, so after the last reply was sent.
       pipesEmptyAtEnd = spawn.cellEmpty() && out != null && err != null && (ready & (2 | 4)) == 0;
@@ -256,6 +313,9 @@ final class Supervision {
       }
       if ((ready & 8) != 0) {
         var _ = alarm.read();
+      }
+      if (kept.begun() && spawn.launch() != null && !spawn.mainEnded() && !spawn.cellEmpty()) {
+        save.run();
       }
       // A reply that is still unread may tell of the end.
       if (answering && (ready & 1) == 0) {
@@ -304,6 +364,7 @@ final class Supervision {
     List<Long> spared = desired.killWanted() ? List.of() : spawn.relayPids();
     long patienceNanos = spared.isEmpty() ? KILL_PATIENCE_NANOS : RELAY_PATIENCE_NANOS;
     if (!killing) {
+      kept.bar();
       killing = true;
       killedEarlier = spawn.othersKilled();
       giveUpAtNanos = now + patienceNanos;

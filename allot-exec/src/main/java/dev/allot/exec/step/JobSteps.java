@@ -59,6 +59,8 @@ public final class JobSteps implements AutoCloseable {
   private @Nullable Descriptor ofRelays;
   private @Nullable String outputFailure;
   private volatile boolean closed;
+  private int accepted;
+  private Runnable onCall = () -> {};
 
   /** {@code onRelays} gets the pids, in the cell, of the processes that write the job's files. */
   public JobSteps(
@@ -109,6 +111,7 @@ public final class JobSteps implements AutoCloseable {
       while (true) {
         calls.acquire();
         Descriptor connection = listener.accept();
+        count().run();
         threads.execute(() -> serve(connection));
       }
     } catch (IOException | InterruptedException _) {
@@ -116,6 +119,28 @@ public final class JobSteps implements AutoCloseable {
     } finally {
       release(listener);
     }
+  }
+
+  private synchronized Runnable count() {
+    accepted++;
+    return onCall;
+  }
+
+  /**
+   * Runs the action at each call but the one for its relays, and now if there has been any. Returns
+   * the connection of those, if it has one.
+   */
+  public synchronized List<Descriptor> whenCalled(Runnable action) {
+    onCall = action;
+    if (accepted > (ofRelays == null ? 0 : 1)) {
+      action.run();
+    }
+    return ofRelays == null ? List.of() : List.of(ofRelays);
+  }
+
+  /** For a job whose script began under an earlier process. */
+  public synchronized void resumeRelays(@Nullable Descriptor connection) {
+    ofRelays = connection;
   }
 
   private void serve(Descriptor connection) {

@@ -1,5 +1,6 @@
 package dev.allot.shard.claim;
 
+import dev.allot.view.PlannedStop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -77,10 +78,11 @@ public final class Adoptions {
     PeerId worker = requireNonNull(claim.worker());
     long nowMs = loop.wallMs();
     long ranMs = state.suspectedAtMs.getOrDefault(worker, nowMs) - claim.grantedAtMs();
-    if (claim.state() != Claim.State.RUNNING
-        || !claim.mayHaveStarted()
-        || router.view().stopped(worker)
-        || state.patienceMs(claim, ranMs) == 0) {
+    if (claim.state() != Claim.State.RUNNING || !claim.mayHaveStarted() || claim.custody() == null) {
+      return false;
+    }
+    Claim.Heir heir = heirOf(worker, claim);
+    if (hasLeftForGood(worker, heir) || state.patienceMs(claim, ranMs, heir) == 0) {
       return false;
     }
     TaskQueue queue = state.queueOf(claim.task());
@@ -90,8 +92,23 @@ public final class Adoptions {
     Purse purse = queue.lanePart.purse();
     var _ = purse.settle(claim.allowanceMs(), 0);
     long owedMs = -purse.delegate(-usedMs);
-    state.setClaim(claim.task(), claim.parked(new Claim.Absence(nowMs, ranMs, owedMs)));
+    state.setClaim(claim.task(), claim.parked(new Claim.Absence(nowMs, ranMs, owedMs, heir)));
     return true;
+  }
+
+  private Claim.Heir heirOf(PeerId removed, Claim claim) {
+    if (successorOf(claim) != null) {
+      return Claim.Heir.PRESENT;
+    }
+    boolean restarts =
+        router.view().stopped(removed)
+            && router.view().away().stream()
+                .anyMatch(peer -> peer.id().equals(removed) && peer.plannedStop().is(PlannedStop.Kind.RESTART));
+    return restarts ? Claim.Heir.EXPECTED : Claim.Heir.UNKNOWN;
+  }
+
+  private boolean hasLeftForGood(PeerId removed, Claim.Heir heir) {
+    return heir == Claim.Heir.UNKNOWN && router.view().stopped(removed);
   }
 
   /** Call it after the view's fence. */
@@ -110,10 +127,11 @@ public final class Adoptions {
       if (router.view().member(plea.heir()) == null) {
         Claim claim = claimOf(plea);
         forget(claim.task());
-        if (router.view().stopped(plea.heir())) {
+        Claim.Heir next = heirOf(plea.heir(), claim);
+        if (hasLeftForGood(plea.heir(), next)) {
           lose.accept(claim);
         } else {
-          waitAnew(claim);
+          waitAnew(claim, next);
         }
       }
     }
@@ -121,10 +139,10 @@ public final class Adoptions {
   }
 
   /** Its heir has been heard from, so this is another absence. */
-  private void waitAnew(Claim claim) {
+  private void waitAnew(Claim claim, Claim.Heir heir) {
     Claim.Absence last = requireNonNull(claim.absence());
     state.setClaim(
-        claim.task(), claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs())));
+        claim.task(), claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs(), heir)));
     batch.use();
   }
 
@@ -156,7 +174,8 @@ public final class Adoptions {
   }
 
   private long patienceMs(Claim parked) {
-    return state.patienceMs(parked, requireNonNull(parked.absence()).ranMs());
+    Claim.Absence absence = requireNonNull(parked.absence());
+    return state.patienceMs(parked, absence.ranMs(), absence.heir());
   }
 
   /** A date that jumps back must not make it wait for ever. */
@@ -279,8 +298,8 @@ public final class Adoptions {
     if (plea == null) {
       return new Explanation(
           Explanation.Cause.SUSPENDED,
-          "Its peer %s fell silent, and was removed. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
-              .formatted(claim.host(), Times.roughly(leftMs(claim)), claim.attempts().size()));
+          "Its peer %s %s. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
+              .formatted(claim.host(), requireNonNull(claim.absence()).heir() == Claim.Heir.EXPECTED ? "is being restarted" : "fell silent, and was removed", Times.roughly(leftMs(claim)), claim.attempts().size()));
     }
     String lack =
         affordable(plea)
@@ -288,7 +307,7 @@ public final class Adoptions {
             : "shard " + state.shard + " has the allowance";
     return new Explanation(
         Explanation.Cause.SUSPENDED,
-        "Its peer %s was silent, and is back. It is suspended there, and goes on once %s."
+        "Its peer %s was away, and is back. It is suspended there, and goes on once %s."
             .formatted(claim.host(), lack));
   }
 

@@ -19,6 +19,9 @@ import java.util.Map;
 public final class AdoptionCheck implements Observer {
   private static final long MINUTE_MS = 60_000;
 
+  /** Five seconds, less what two dates may differ by. */
+  private static final long KEPT_AFTER_MS = 4_000;
+
   /** A shard looks at its parked claims with each tick, and must then commit. */
   private static final long SLACK_MS = 3_000;
 
@@ -70,7 +73,8 @@ public final class AdoptionCheck implements Observer {
       Claim.Absence absence = claim.absence();
       parked.compute(new TaskId(shard, claim.task()).toString(), (_, _) -> absence);
       if (absence != null) {
-        RECOVERY.require(absence.ranMs() >= MINUTE_MS, "a brief run is waited for: %s", claim);
+        long leastMs = absence.heir() == Claim.Heir.UNKNOWN ? MINUTE_MS : KEPT_AFTER_MS;
+        RECOVERY.require(absence.ranMs() >= leastMs, "a brief run is waited for: %s", claim);
       } else if (claim.wasAdopted()) {
         committed.putIfAbsent(
             new Grant(shard, claim.number(), requireNonNull(claim.worker())), claim);

@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import dev.allot.env.RunHandle;
+import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
@@ -31,6 +33,7 @@ import java.util.stream.Stream;
 final class LongRuns {
   private static final double SEEDS = 0.25;
   private static final long WORTH_A_WAIT_MS = 61_000;
+  private static final long KEPT_AFTER_MS = 6_000;
   private static final int MOST_IN_A_LANE = 12;
 
   /** The brief silences end well within this time. */
@@ -82,6 +85,57 @@ final class LongRuns {
         && new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode())).chance(SEEDS);
   }
 
+  /** Whether runs can outlive their peers' processes, in a seed that has long ones. */
+  static boolean keepsRunsIn(long seed) {
+    return new Dice(new SplittableRandom(seed * RunHandle.class.getName().hashCode())).chance(0.5);
+  }
+
+  /** Kills or restarts peers. Every command there must go on, if it is five seconds old. */
+  void restartPeers(PlannedStops stops) {
+    List<SimulatedHost> victims = drawVictims();
+    // Tasks that are young, and tasks that end while their outcomes cannot be recorded.
+    for (int left = lanesWithNoLimit().isEmpty() ? 0 : dice.between(1, 4); left > 0; left--) {
+      TaskRequest common = TaskRequest.builder(dice.oneOf(lanesWithNoLimit())).build();
+      List<String> command = List.of("sleep", "" + dice.between(8_000, 30_000) / 1e3);
+      stories.add(tasks.create(common.toBuilder().command(command).build(), Long.MAX_VALUE));
+      teams.insistOn(List.of(stories.getLast()));
+    }
+    world.runForMs(dice.between(7_000, 12_000));
+    boolean planned = dice.chance(0.4);
+    List<TaskStory> kept =
+        runs.agesMsOn(Faults.machines(victims)).entrySet().stream()
+            .filter(run -> planned || (run.getValue() >= KEPT_AFTER_MS && run.getKey().request().sleepMs() == null))
+            .map(Map.Entry::getKey)
+            .filter(story -> stories.contains(story) && (planned || lostAfterMs(story) >= BRIEF_MS))
+            .toList();
+    survivors.addAll(kept);
+    if (planned) {
+      log.accept("fault: restart " + victims);
+      stops.restart(victims, DRAIN_MS);
+      return;
+    }
+    if (dice.chance(0.5)) {
+      List<Machine> machines = Faults.machines(victims);
+      Fabric.Split split = world.network().split(machines);
+      world.runForMs(dice.between(2_000, 5_000));
+      machines.forEach(Machine::crash);
+      split.heal();
+    }
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      log.accept("fault: kill and start " + victims);
+      victims.forEach(host -> host.machine().crash());
+      world.runForMs(dice.logBetween(1, 1_500));
+      victims.forEach(pool::start);
+      world.runForMs(dice.logBetween(1, 1_000));
+    }
+  }
+
+  private List<String> lanesWithNoLimit() {
+    return scenario.lanes().leaves().stream()
+        .filter(lane -> scenario.lanes().timeLimitMs(lane) == Long.MAX_VALUE)
+        .toList();
+  }
+
   /** Lanes and groups wait not at all, briefly, for long, or as by default. */
   void drawPatience(Admin admin) {
     for (String path : scenario.lanes().nodes().keySet()) {
@@ -130,11 +184,7 @@ final class LongRuns {
 
   /** More wait than limits admit, and will take the permits of those that are parked. */
   void begin() {
-    List<String> lanes =
-        scenario.lanes().leaves().stream()
-            .filter(lane -> scenario.lanes().timeLimitMs(lane) == Long.MAX_VALUE)
-            .toList();
-    for (String lane : dice.someOf(lanes, 2)) {
+    for (String lane : dice.someOf(lanesWithNoLimit(), 2)) {
       int cap = Math.min(scenario.lanes().capOver(lane), MOST_IN_A_LANE);
       boolean limited = dice.chance(0.3);
       TaskRequest.Builder common = TaskRequest.builder(lane);
@@ -196,7 +246,7 @@ final class LongRuns {
       endure(silence(Faults.machines(victims)), dice.between(16_000, 120_000));
       if (dice.chance(0.2)) {
         log.accept("fault: reboot " + victims);
-        victims.forEach(host -> host.machine().crash());
+        victims.forEach(host -> host.machine().powerOff());
         victims.forEach(pool::start);
       }
       world.runForMs(dice.logBetween(1, 10_000));

@@ -312,8 +312,12 @@ public final class Trial {
     if (parks) {
       longRuns.drawPatience(admin);
     }
+    boolean keeps = LongRuns.keepsRunsIn(seed);
+    pool.hosts().forEach(host -> host.machine().commands().keepsRuns = keeps);
     longRuns.begin();
-    if (parks && own.chance(0.4)) {
+    if (parks && keeps && own.chance(0.6)) {
+      longRuns.restartPeers(stops);
+    } else if (parks && own.chance(0.4)) {
       longRuns.silenceBriefly();
     } else if (own.chance(0.25)) {
       longRuns.cutOffForLong(adoptions);

@@ -128,6 +128,18 @@ public class PeerCommand extends Subcommand {
           "How long it may take to stop at SIGTERM. Its tasks are stopped toward the end. Default: 60s.")
   Duration grace = Duration.ofSeconds(60);
 
+  /**
+   * With it, a restart waits for no long task, and a crash costs none. It is off because only the
+   * operator knows whether the service manager lets processes outlive the peer: a container does
+   * not, nor as yet the shipped unit. See journal/tasks-outlive-their-peer.md.
+   */
+  @Option(
+      names = "--keep-tasks",
+      paramLabel = "TIME",
+      description =
+          "After a crash or a restart, tasks wait frozen for this long, and go on under the peer's next process.")
+  @Nullable Duration keepTasks;
+
   @Option(
       names = "--hide",
       paramLabel = "PATH",
@@ -262,6 +274,7 @@ public class PeerCommand extends Subcommand {
         Zones.tidy(zone),
         workerOnly,
         grace,
+        keepTasks,
         Stream.concat(hide.stream(), Stream.ofNullable(fileStore.credentials)).toList(),
         !noIsolation,
         TaskUsers.parse(taskUsers, allowedAccounts, ownerHome),

@@ -1,0 +1,60 @@
+package dev.allot.exec.keep;
+
+import dev.allot.codec.Codec;
+import dev.allot.exec.linux.Descriptor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is saved of one run, in a file in memory. So a save waits for no disk, the task's secrets
+ * reach none, and nothing is left after a reboot to be torn or stale.
+ */
+record SavedRun(Descriptor file) {
+  /** Far apart, as the gaps of a file take no memory. A place must never change. */
+  private static final long SLOT_BYTES = 1L << 30;
+
+  private static final int PAGE_BYTES = 4096;
+
+  /** Each may be empty. */
+  enum Slot {
+    /** Not empty while the run must not be recovered. */
+    BAR,
+    /** The same, while the peer may have read of its end. */
+    DOUBT,
+    CLAIM,
+    PARTS,
+    GAUGES,
+    PROGRESS,
+    OUTCOME
+  }
+
+  /** A kill cannot cut a write to one page short. Longer content is written only once. */
+  void put(Slot slot, byte[] content) throws IOException {
+    long at = slot.ordinal() * SLOT_BYTES;
+    int first = Math.min(content.length, PAGE_BYTES - Integer.BYTES);
+    file.writeAt(at + PAGE_BYTES, ByteBuffer.wrap(content, first, content.length - first).slice());
+    ByteBuffer head = ByteBuffer.allocate(Integer.BYTES + first);
+    file.writeAt(at, head.putInt(content.length).put(content, 0, first).flip());
+  }
+
+  /** Null if it is empty. */
+  byte @Nullable [] get(Slot slot) throws IOException {
+    long at = slot.ordinal() * SLOT_BYTES;
+    byte[] head = file.readAt(at, Integer.BYTES);
+    int length = head.length == 0 ? 0 : ByteBuffer.wrap(head).getInt();
+    return length == 0 ? null : file.readAt(at + Integer.BYTES, length);
+  }
+
+  byte[] require(Slot slot) throws IOException {
+    byte[] content = get(slot);
+    if (content == null) {
+      throw new IOException("its " + slot + " was not saved");
+    }
+    return content;
+  }
+
+  void putRecord(Slot slot, Record value) throws IOException {
+    put(slot, Codec.PLAIN.encode(value));
+  }
+}

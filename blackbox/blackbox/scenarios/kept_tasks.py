@@ -1,0 +1,147 @@
+"""Tasks whose peers' processes are killed or restarted under them."""
+
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from blackbox.record import Json
+from blackbox.rig.file_store import FolderStore
+from blackbox.rig.peer import Peer
+from blackbox.scenarios.adoption import ONE_LANE, STABLE
+from blackbox.scenarios.stage import Stage, scenario
+from blackbox.timing import now, wait_until
+
+KEPT_AFTER_S = 7
+PATIENCE_S = 20
+
+
+def _found(stage: Stage, keep_for: str) -> list[Peer]:
+    """Returns the workers."""
+    store = FolderStore(stage.folder / "disks")
+    for peer in stage.pool.peers:
+        peer.options = [*store.options, "--keep-tasks", keep_for]
+    for worker in stage.pool.peers[STABLE:]:
+        worker.options += ["--worker-only", "--label", "far"]
+    stage.found(stage.pool.peers[:STABLE])
+    stage.pool.heal()
+    return stage.pool.peers[STABLE:]
+
+
+def _processes(*names: str) -> list[str]:
+    """Of the scenario's own sandbox."""
+    listed = subprocess.run(["ps", "-eo", "stat=,comm="], capture_output=True, text=True).stdout
+    return [line for line in listed.splitlines() if line.split()[-1] in names and line[0] != "Z"]
+
+
+def _until(mark: Path) -> str:
+    return f"until [ -e {mark} ]; do sleep 0.1; done"
+
+
+def _require_once(stage: Stage, task: Json) -> None:
+    starts = [e for e in stage.tasks.effects() if e.id == task["id"] and e.phase == "start"]
+    stage.require("one result", task["attempts"] == len(starts) == 1, f"it starts once: {task}")
+
+
+@scenario(peers=4, tree=ONE_LANE)
+def tasks_outlive_crashes(stage: Stage) -> None:
+    """A worker is killed five times. Its tasks keep their output, files, limits and exit codes."""
+    (worker,) = _found(stage, "10m")
+    mark = stage.folder / "end"
+    # Its lines pass through the pipe without a rest, so each kill finds some on their way.
+    printer = f"i=0; until [ -e {mark} ]; do seq $((i + 1)) $((i + 500)); i=$((i + 500)); sleep 0.05; done"
+    hog = f"{_until(mark)}; head -c 300M /dev/zero | tail"
+
+    def far(work: str, code: int = 0, **options: Json) -> Json:
+        return stage.tasks.command("batch", 0, code, work, needs=["far"], **options)
+
+    job = stage.tasks.prefix + "files"
+    ids = printed, *_ = stage.store(
+        [
+            far(printer, at_most_once=True),
+            stage.foretell(far(f"echo a; {_until(mark)}; echo b", 7), "failed", output="^a\nb\n"),
+            stage.foretell(far(hog, memory_mb=100), "failed", reason="lack of memory"),
+            far(f"echo a >f; {_until(mark)}; id -un >>f", job=job, collect=["f"]),
+        ]
+    )
+    stage.await_reports(ids, "start")
+    time.sleep(KEPT_AFTER_S)
+    for _ in range(5):
+        stage.pool.kill(worker)
+        stage.pool.heal()
+        stage.wait(1)
+    mark.touch()
+    stage.finish(ids)
+
+    for task in stage.read(ids):
+        _require_once(stage, task)
+    lines = stage.pool.allot("logs", printed).stdout.splitlines()[:-1]
+    whole = len(lines) > 500 and lines == [str(number + 1) for number in range(len(lines))]
+    stage.require("output", whole, f"its {len(lines)} lines are whole and in order")
+    stage.pool.allot("job", "get", job, str(stage.folder / "got"))
+    collected = next((stage.folder / "got").rglob("f")).read_text().split()
+    stage.require("files", len(collected) == 2, f"its file has both lines: {collected}")
+    gone = wait_until(lambda: len(_processes("allot-holder", "allot-zygote")) == 4, PATIENCE_S)
+    stage.require("tidy", gone, "only each peer's own zygote is left")
+
+
+@scenario(peers=5, tree=ONE_LANE)
+def tasks_outlive_a_roll(stage: Stage) -> None:
+    """Every peer of a full pool is restarted, and waits for none of its tasks."""
+    _found(stage, "10m")
+    mark = stage.folder / "end"
+    slots = sum(peer.slots for peer in stage.pool.peers)
+    work = f"until [ -e {mark} ]; do sleep 1; done"
+    ids = stage.store([stage.tasks.command("batch", 0, work=work) for _ in range(slots)])
+    stage.await_reports(ids, "start")
+
+    since = now()
+    for peer in stage.pool.peers:
+        peer.may_exit = True
+    roll = threading.Thread(target=stage.pool.allot, args=("restart", "--all"), kwargs={"timeout_s": 600})
+    roll.start()
+    restarted = set()
+    while roll.is_alive():
+        for peer in stage.pool.peers:
+            if not peer.is_running():
+                restarted.add(peer)
+                peer.start()
+        time.sleep(0.1)
+    stage.require("restart", len(restarted) == len(stage.pool.peers), "every peer was restarted")
+    stage.limit("restart", "the roll took", now() - since, 300)
+    mark.touch()
+    stage.finish(ids)
+    for task in stage.read(ids):
+        _require_once(stage, task)
+
+
+@scenario(peers=5, tree=ONE_LANE)
+def kept_tasks_end_with_their_peer(stage: Stage) -> None:
+    """One worker is killed for good, and one is stopped. Neither leaves a process behind."""
+    killed, stopped = _found(stage, "10s")
+    ticks = stage.folder / "ticks"
+    ticks.touch()
+    ticks.chmod(0o666)
+    mark = stage.folder / "end"
+    work = f"until [ -e {mark} ]; do echo $host >>{ticks}; sleep 0.1; done"
+    ids = stage.store([stage.tasks.command("batch", 0, work=work, needs=["far"]) for _ in range(16)])
+    stage.await_reports(ids, "start")
+    time.sleep(KEPT_AFTER_S)
+    stage.pool.kill(killed, stopped)
+    stopped.options += ["--grace", "4s"]
+    stopped.start()
+    time.sleep(1)
+    before = ticks.read_text().count(killed.host)
+    time.sleep(3)
+    stage.require("lease", ticks.read_text().count(killed.host) == before, "its tasks stand still")
+    stage.pool.await_ready(stopped)
+    stopped.terminate()
+    stage.pool.await_exit(stopped)
+
+    def left() -> list[str]:
+        return _processes("sleep", "allot-holder", "allot-janitor")
+
+    stage.require("tidy", wait_until(lambda: len(left()) == STABLE, PATIENCE_S), f"left: {left()}")
+    mark.touch()
+    stage.pool.heal()
+    stage.finish(ids)
