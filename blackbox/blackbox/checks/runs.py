@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, peak
 from blackbox.history import ROUNDING_S, History
+from blackbox.record import Json
 from blackbox.tasks import exit_code_of
 
 # How long a signal, or the order to send one, may take.
@@ -69,6 +70,14 @@ def slots_not_exceeded(history: History) -> Iterator[str]:
             yield f"peer {peer} has {slots[peer]} slots and used {used:.2f} at {history.when(at)}"
 
 
+def _was_kept(history: History, task: Json, host: str) -> bool:
+    """Whether a peer with --keep-tasks began its recorded run, and a later incarnation ended it."""
+    launches = (mark.data for mark in history.marks("launch") if mark.data["host"] == host)
+    return any(launch.get("keeps_tasks") for launch in launches) and bool(
+        history.adopted_from(task)
+    )
+
+
 def no_process_outlives(history: History) -> Iterator[str]:
     """An attempt is silent after its peer's death and, before any fault, after its result."""
     last = {(e.id, e.attempt): e for e in sorted(history.effects, key=lambda e: e.at)}
@@ -76,6 +85,10 @@ def no_process_outlives(history: History) -> Iterator[str]:
         deaths = history.marks("kill", "exit")
         ends = [m.at for m in deaths if m.data["host"] == start.host and m.at > start.at]
         if task := history.finished.get(start.id):
+            if task["result"].get("attempt") == start.attempt and _was_kept(
+                history, task, start.host
+            ):
+                ends = []
             seen = history.seen_finished(task)
             ends += [] if history.faults_before(seen + KILL_S) else [seen]
         late_s = last[start.id, start.attempt].at - min(ends, default=math.inf)

@@ -1,7 +1,6 @@
 """Tasks whose peers' processes are killed or restarted under them."""
 
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -9,6 +8,7 @@ from blackbox.record import Json
 from blackbox.rig.file_store import FolderStore
 from blackbox.rig.peer import Peer
 from blackbox.scenarios.adoption import ONE_LANE, STABLE
+from blackbox.scenarios.restarts import operate
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now, wait_until
 
@@ -58,7 +58,7 @@ def tasks_outlive_crashes(stage: Stage) -> None:
     job = stage.tasks.prefix + "files"
     ids = printed, *_ = stage.store(
         [
-            far(printer, at_most_once=True),
+            stage.foretell(far(printer, at_most_once=True), "succeeded"),
             stage.foretell(far(f"echo a; {_until(mark)}; echo b", 7), "failed", output="^a\nb\n"),
             stage.foretell(far(hog, memory_mb=100), "failed", reason="lack of memory"),
             far(f"echo a >f; {_until(mark)}; id -un >>f", job=job, collect=["f"]),
@@ -96,19 +96,9 @@ def tasks_outlive_a_roll(stage: Stage) -> None:
     stage.await_reports(ids, "start")
 
     since = now()
-    for peer in stage.pool.peers:
-        peer.may_exit = True
-    roll = threading.Thread(target=stage.pool.allot, args=("restart", "--all"), kwargs={"timeout_s": 600})
-    roll.start()
-    restarted = set()
-    while roll.is_alive():
-        for peer in stage.pool.peers:
-            if not peer.is_running():
-                restarted.add(peer)
-                peer.start()
-        time.sleep(0.1)
-    stage.require("restart", len(restarted) == len(stage.pool.peers), "every peer was restarted")
-    stage.limit("restart", "the roll took", now() - since, 300)
+    done = operate(stage, stage.pool.peers, "restart", "--all", probes=False)
+    stage.require("restarts", done.returncode == 0, f"the roll succeeds: {done.stderr}")
+    stage.limit("restarts", "the roll took", now() - since, 300)
     mark.touch()
     stage.finish(ids)
     for task in stage.read(ids):
@@ -124,7 +114,9 @@ def kept_tasks_end_with_their_peer(stage: Stage) -> None:
     ticks.chmod(0o666)
     mark = stage.folder / "end"
     work = f"until [ -e {mark} ]; do echo $host >>{ticks}; sleep 0.1; done"
-    ids = stage.store([stage.tasks.command("batch", 0, work=work, needs=["far"]) for _ in range(16)])
+    ids = stage.store(
+        [stage.tasks.command("batch", 0, work=work, needs=["far"]) for _ in range(16)]
+    )
     stage.await_reports(ids, "start")
     time.sleep(KEPT_AFTER_S)
     stage.pool.kill(killed, stopped)

@@ -77,11 +77,13 @@ public final class Adoptions {
   boolean park(Claim claim) {
     PeerId worker = requireNonNull(claim.worker());
     long nowMs = loop.wallMs();
-    long ranMs = state.suspectedAtMs.getOrDefault(worker, nowMs) - claim.grantedAtMs();
     if (claim.state() != Claim.State.RUNNING || !claim.mayHaveStarted() || claim.custody() == null) {
       return false;
     }
     Claim.Heir heir = heirOf(worker, claim);
+    // A new owner only guesses when the worker fell silent, by more than a kept run's age.
+    long untilMs = heir == Claim.Heir.UNKNOWN ? state.suspectedAtMs.getOrDefault(worker, nowMs) : nowMs;
+    long ranMs = untilMs - claim.grantedAtMs();
     if (hasLeftForGood(worker, heir) || state.patienceMs(claim, ranMs, heir) == 0) {
       return false;
     }

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import dev.allot.task.TaskId;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
@@ -28,14 +29,11 @@ class KeptRunsStoriesTest {
 
   private Stage stage = stageOf(lane(1), 5, 1);
 
-  private Stage stageOf(Lanes.Node lane, int stable, int workers) {
+  private static Stage stageOf(Lanes.Node lane, int stable, int workers) {
     return new Stage(
         1,
         Map.of("a", lane),
-        host -> {
-          host.machine().commands().keepsRuns = true;
-          host.setServiceManager(() -> stage.world.afterMs(5_000, () -> stage.pool.start(host)));
-        },
+        host -> host.machine().commands().keepsRuns = true,
         peers(stable, 2),
         peers(workers, 2, "far").asWorkerOnly());
   }
@@ -128,6 +126,16 @@ class KeptRunsStoriesTest {
   }
 
   @Test
+  void aYoungRunOutlivesTheRestartOfThePeerThatOwnsItsShard() {
+    stage = stageOf(lane(1), 3, 1);
+    List<String> ids = stage.submit(8, ONCE.toBuilder().needs(null).build());
+    restart(StopRequest.of(stage.replicas(TaskId.parse(ids.getFirst()).shard()).getFirst().name()));
+    stage.world.runForMs(130_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void aStopStillWaitsForIt() {
     String id = start(ONCE);
     stage.<Stops>call((api, reply) -> api.planStops(StopRequest.Action.STOP, StopRequest.of(worker().name()), reply));
@@ -151,7 +159,6 @@ class KeptRunsStoriesTest {
                 () -> stage.pool.hosts().stream().allMatch(host -> host.ready() && !before.contains(host.peer())),
                 600_000))
         .isTrue();
-    System.out.println("ROLLED " + stable + " at " + stage.world.nowMs());
     stage.world.runForMs(10_000);
     assertThat(stage.runs(_ -> true)).hasSameSizeAs(ids);
     assertThat(ids).map(stage::task).allMatch(task -> task.state() == Task.State.RUNNING && task.cause() == null);
