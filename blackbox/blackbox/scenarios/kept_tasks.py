@@ -49,7 +49,8 @@ def tasks_outlive_crashes(stage: Stage) -> None:
     (worker,) = _found(stage, "10m")
     mark = stage.folder / "end"
     # Its lines pass through the pipe without a rest, so each kill finds some on their way.
-    printer = f"i=0; until [ -e {mark} ]; do seq $((i + 1)) $((i + 500)); i=$((i + 500)); sleep 0.05; done"
+    burst = "seq $((i + 1)) $((i + 500)); i=$((i + 500))"
+    printer = f"i=0; until [ -e {mark} ]; do {burst}; sleep 0.05; done"
     hog = f"{_until(mark)}; head -c 300M /dev/zero | tail"
 
     def far(work: str, code: int = 0, **options: Json) -> Json:

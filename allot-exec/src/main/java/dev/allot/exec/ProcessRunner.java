@@ -1,19 +1,14 @@
 package dev.allot.exec;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
-import dev.allot.env.RecoveredRun;
-import dev.allot.env.RunHandle;
-import dev.allot.exec.keep.RunSearch;
-import dev.allot.exec.keep.FoundRun;
-import dev.allot.exec.keep.KeptRun;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.exec.cell.CellMaker;
@@ -28,6 +23,9 @@ import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
+import dev.allot.exec.keep.RunSearch;
 import dev.allot.exec.limit.Capacity;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
@@ -44,6 +42,7 @@ import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +61,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -213,7 +213,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     List<FoundRun> found = search.moveTo(made == null ? null : made.cellMaker());
     Launcher owner = made;
-    recovered.set(found.stream().<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner))).toList());
+    recovered.set(
+        found.stream()
+            .<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner)))
+            .toList());
     if (!found.isEmpty()) {
       log.say("recovered " + found.size() + " of its last process's tasks");
     }
@@ -337,7 +340,15 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       output = outputs.create(launch);
       run =
           new CommandRun(
-              launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images, found == null ? new KeptRun(background, log) : found.kept, found);
+              launch,
+              lease,
+              output,
+              ProcessRunner.this::answer,
+              rightOfWay,
+              files,
+              images,
+              found == null ? new KeptRun(background, log) : found.kept,
+              found);
     }
 
     Attempt begin() {
@@ -574,7 +585,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     Launcher ready = launcher;
     if (ready == null) {
-      var means = new CellMaker.Means(isolation.find(), priority, cgroups, lease, keepFor, inherited);
+      var means =
+          new CellMaker.Means(isolation.find(), priority, cgroups, lease, keepFor, inherited);
       lacksNamespaces = means.isolation() != Isolation.NAMESPACES;
       CellMaker cellMaker = new CellMaker(config, memoryMb, lastResortMb, means, hidden, log);
       ready =

@@ -15,7 +15,12 @@ public interface RecoveredRun {
    * @param stoodMicros from then until now
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Saved(byte[] claim, byte @Nullable [] outcome, byte[] progress, long ranOnMicros, long stoodMicros) {}
+  record Saved(
+      byte[] claim,
+      byte @Nullable [] outcome,
+      byte[] progress,
+      long ranOnMicros,
+      long stoodMicros) {}
 
   Saved saved();
 

@@ -53,7 +53,11 @@ final class Devices {
   /** For a task that has its devices already. */
   /** An earlier process may have had others. */
   boolean includes(Map<String, List<String>> names) {
-    return names.entrySet().stream().allMatch(kind -> free.containsKey(kind.getKey()) && free.get(kind.getKey()).containsAll(kind.getValue()));
+    return names.entrySet().stream()
+        .allMatch(
+            kind ->
+                free.containsKey(kind.getKey())
+                    && free.get(kind.getKey()).containsAll(kind.getValue()));
   }
 
   void inherit(Tenant task, Map<String, List<String>> names) {

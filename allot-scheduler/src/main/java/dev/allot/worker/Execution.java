@@ -1,10 +1,10 @@
 package dev.allot.worker;
 
-import dev.allot.codec.Codec;
-import dev.allot.env.RecoveredRun;
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
+import dev.allot.env.RecoveredRun;
 import dev.allot.env.Runner;
 import dev.allot.task.Assignment;
 import dev.allot.task.Offer;
@@ -86,7 +86,16 @@ final class Execution implements Tenant {
       Assignment assignment,
       int peerSlots,
       BiConsumer<Execution, Outcome> onEnd) {
-    this(context, runner, shard, assignment, Shape.of(assignment.spec()), peerSlots, null, context.loop().nowMs(), onEnd);
+    this(
+        context,
+        runner,
+        shard,
+        assignment,
+        Shape.of(assignment.spec()),
+        peerSlots,
+        null,
+        context.loop().nowMs(),
+        onEnd);
   }
 
   private Execution(
@@ -124,7 +133,15 @@ final class Execution implements Tenant {
     Assignment assignment = claim.assignment();
     var execution =
         new Execution(
-            context, runner, claim.shard(), assignment, Shape.of(assignment.spec()), 0, claim.limitMb(), startedAtMicros / 1000, (_, _) -> {});
+            context,
+            runner,
+            claim.shard(),
+            assignment,
+            Shape.of(assignment.spec()),
+            0,
+            claim.limitMb(),
+            startedAtMicros / 1000,
+            (_, _) -> {});
     execution.lease = lease;
     execution.speed = progress.speed();
     execution.run =
@@ -132,7 +149,8 @@ final class Execution implements Tenant {
             context,
             runner,
             assignment,
-            TaskRun.launchOf(claim.shard(), assignment, claim.opened(), claim.devices(), claim.limitMb()),
+            TaskRun.launchOf(
+                claim.shard(), assignment, claim.opened(), claim.devices(), claim.limitMb()),
             execution::leaseEndMicros,
             execution::ended,
             claim.startedAtWallMicros(),
@@ -368,12 +386,7 @@ final class Execution implements Tenant {
     lease = first;
     run =
         new TaskRun(
-            context,
-            runner,
-            assignment,
-            launch(devices),
-            this::leaseEndMicros,
-            this::ended);
+            context, runner, assignment, launch(devices), this::leaseEndMicros, this::ended);
     run.start(prepared, ceilingMb, speed, lender);
     if (timeLimit != null) {
       run.setTimeLimit(timeLimit.ms());

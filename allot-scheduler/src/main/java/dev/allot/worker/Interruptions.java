@@ -1,11 +1,11 @@
 package dev.allot.worker;
 
-import java.util.function.Predicate;
 import dev.allot.env.Loop;
 import dev.allot.task.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Ends a worker's runs for its peer's stop. It reports none of them, so that no shard can hold the

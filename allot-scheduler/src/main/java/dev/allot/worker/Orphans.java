@@ -84,7 +84,8 @@ public final class Orphans {
     loop.afterMs(
         SETTLING_STEP_MS,
         () -> {
-          if (loop.nowMs() >= untilMs || runs.stream().allMatch(run -> run.run().outlivesProcess())) {
+          if (loop.nowMs() >= untilMs
+              || runs.stream().allMatch(run -> run.run().outlivesProcess())) {
             next.run();
           } else {
             settleBy(untilMs, next);

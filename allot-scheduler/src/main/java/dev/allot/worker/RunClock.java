@@ -68,7 +68,9 @@ final class RunClock {
     changes.add(new Reading(nowMicros, 1, false, 0, 0, 0, 0));
   }
 
-  /** Goes on from a reading of an earlier process's clock, and stands still from that later time. */
+  /**
+   * Goes on from a reading of an earlier process's clock, and stands still from that later time.
+   */
   void resume(Reading saved, long frozenAtMicros) {
     changes.add(saved);
     changes.add(saved.then(frozenAtMicros, saved.speed, true));

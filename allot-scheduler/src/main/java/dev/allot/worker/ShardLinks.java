@@ -123,8 +123,9 @@ final class ShardLinks {
         }
       }
       for (Outcome outcome : link.unrecordedOutcomes()) {
-        if (orphans.kept.has(link.shard, outcome.claim()) || (outcome.startedAtMs() > 0
-            && loop.wallMs() - outcome.startedAtMs() >= OwnerMessage.Orphan.LEAST_RUN_MS)) {
+        if (orphans.kept.has(link.shard, outcome.claim())
+            || (outcome.startedAtMs() > 0
+                && loop.wallMs() - outcome.startedAtMs() >= OwnerMessage.Orphan.LEAST_RUN_MS)) {
           orphans.keep(link.shard, outcome);
         }
       }

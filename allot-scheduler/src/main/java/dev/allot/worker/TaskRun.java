@@ -1,18 +1,18 @@
 package dev.allot.worker;
 
-import dev.allot.spec.TaskSpec;
-import dev.allot.codec.Codec;
-import dev.allot.env.RecoveredRun;
-import dev.allot.env.RunHandle;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Times;
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.Outcome.Cause;
@@ -108,7 +108,15 @@ final class TaskRun {
       Runner.Launch launch,
       LongSupplier leaseEndMicros,
       Consumer<Outcome> onEnd) {
-    this(context, runner, assignment, launch, leaseEndMicros, onEnd, context.loop().wallMicros(), context.loop().nowMicros());
+    this(
+        context,
+        runner,
+        assignment,
+        launch,
+        leaseEndMicros,
+        onEnd,
+        context.loop().wallMicros(),
+        context.loop().nowMicros());
   }
 
   TaskRun(
@@ -144,11 +152,16 @@ final class TaskRun {
       Map<String, List<String>> devices,
       long limitMb,
       Sealer sealer) {
-    return launchOf(shard, assignment, assignment.spec().withVariables(sealer::open), devices, limitMb);
+    return launchOf(
+        shard, assignment, assignment.spec().withVariables(sealer::open), devices, limitMb);
   }
 
   static Runner.Launch launchOf(
-      int shard, Assignment assignment, TaskSpec opened, Map<String, List<String>> devices, long limitMb) {
+      int shard,
+      Assignment assignment,
+      TaskSpec opened,
+      Map<String, List<String>> devices,
+      long limitMb) {
     return Runner.Launch.of(
             new TaskId(shard, assignment.task()).toString(),
             assignment.acceptedAtMs(),
@@ -197,7 +210,13 @@ final class TaskRun {
     long savedAtMicros = startedAtMicros + saved.activeMicros() + saved.pausedMicros();
     clock.resume(
         new RunClock.Reading(
-            savedAtMicros, saved.speed(), saved.paused(), saved.activeMicros(), saved.givenMicros(), saved.slowedMicros(), saved.pausedMicros()),
+            savedAtMicros,
+            saved.speed(),
+            saved.paused(),
+            saved.activeMicros(),
+            saved.givenMicros(),
+            saved.slowedMicros(),
+            saved.pausedMicros()),
         savedAtMicros + ranOnMicros);
     speed = saved.speed();
     paused = true;
@@ -219,7 +238,8 @@ final class TaskRun {
     askedToKeep = true;
     TaskSpec opened = assignment.spec().withVariables(context.sealer()::open);
     var claim =
-        new KeptRuns.KeptClaim(shard, assignment, opened, launch.devices(), launch.memoryMb(), startedAtWallMicros);
+        new KeptRuns.KeptClaim(
+            shard, assignment, opened, launch.devices(), launch.memoryMb(), startedAtWallMicros);
     handle = process.keep(Codec.PLAIN.encode(claim));
     save();
     return handle;
@@ -235,7 +255,16 @@ final class TaskRun {
       RunClock.Reading now = now();
       var progress =
           new KeptRuns.KeptProgress(
-              now.speed(), now.paused(), now.activeMicros(), now.givenMicros(), now.slowedMicros(), now.pausedMicros(), timeLimitMs, beyondLimitMs, warningToCome != null, lenders);
+              now.speed(),
+              now.paused(),
+              now.activeMicros(),
+              now.givenMicros(),
+              now.slowedMicros(),
+              now.pausedMicros(),
+              timeLimitMs,
+              beyondLimitMs,
+              warningToCome != null,
+              lenders);
       handle.save(stop == null ? Codec.PLAIN.encode(progress) : null);
     }
   }

@@ -1,13 +1,12 @@
 package dev.allot.worker;
 
-import java.io.UncheckedIOException;
 import dev.allot.codec.Codec;
-import dev.allot.env.RecoveredRun;
-import dev.allot.env.RunHandle;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
@@ -22,6 +21,7 @@ import dev.allot.task.Urgency;
 import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,9 @@ public final class Worker {
     reviewLater();
   }
 
-  /** Takes over what earlier incarnations and processes have left. Call it before the first view. */
+  /**
+   * Takes over what earlier incarnations and processes have left. Call it before the first view.
+   */
   public void inherit(Orphans orphans) {
     kept = orphans.kept;
     runner.recover().forEach(found -> recover(found, orphans));
@@ -306,7 +308,9 @@ public final class Worker {
 
   /** Whether a restart may leave runs to the next process. A drain or a stop overrules that. */
   public boolean keepsRuns() {
-    return runner.keepsRuns() && !draining && router.view().level() >= OwnerMessage.Orphan.FROM_LEVEL;
+    return runner.keepsRuns()
+        && !draining
+        && router.view().level() >= OwnerMessage.Orphan.FROM_LEVEL;
   }
 
   /** As {@link #idle}, but for the runs that a restart would not end. */

@@ -1,7 +1,7 @@
 package dev.allot.testkit;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
 import dev.allot.env.Environment;

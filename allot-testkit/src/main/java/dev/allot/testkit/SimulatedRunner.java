@@ -1,7 +1,5 @@
 package dev.allot.testkit;
 
-import dev.allot.env.RecoveredRun;
-import dev.allot.env.RunHandle;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -12,6 +10,8 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.env.Address;
 import dev.allot.env.Loop;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.spec.FileSpec;
@@ -266,7 +266,11 @@ final class SimulatedRunner implements Runner {
     @Override
     public Saved saved() {
       return new Saved(
-          claim, outcome, requireNonNullElse(progress, new byte[0]), frozenAtMicros - savedAtMicros, loop.nowMicros() - frozenAtMicros);
+          claim,
+          outcome,
+          requireNonNullElse(progress, new byte[0]),
+          frozenAtMicros - savedAtMicros,
+          loop.nowMicros() - frozenAtMicros);
     }
 
     @Override
@@ -292,7 +296,8 @@ final class SimulatedRunner implements Runner {
 
   /** Goes on with a command of an earlier process. */
   private Command command(Launch launch, Consumer<Exit> onExit, Command left) {
-    Command run = new Command(0, left.code, left.useMb, left.computes, keepingOutput(launch, onExit));
+    Command run =
+        new Command(0, left.code, left.useMb, left.computes, keepingOutput(launch, onExit));
     run.launch = launch;
     run.beganAtMicros = left.beganAtMicros;
     run.remainingMicros = left.remainingMicros;

@@ -1,6 +1,5 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.linux.Descriptor;
 import dev.allot.api.Since;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.Folders;
@@ -19,6 +18,7 @@ import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
@@ -58,7 +58,13 @@ public final class Cell {
   /** What a later process needs to find it again. */
   @Since(7)
   public record Saved(
-      String name, String folder, String inside, long firstPid, long memoryBytes, long processes, boolean filtersGpus) {}
+      String name,
+      String folder,
+      String inside,
+      long firstPid,
+      long memoryBytes,
+      long processes,
+      boolean filtersGpus) {}
 
   /**
    * Forks the first process unless it is given one, and throws with the system's own words if that
@@ -86,7 +92,10 @@ public final class Cell {
     Cgroup freezer = cgroups.freezer();
     deadMansSwitch =
         freezer == null || groups.hasBrake() ? null : new DeadMansSwitch(zygote, freezer);
-    first = running != null ? running : zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
+    first =
+        running != null
+            ? running
+            : zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
     ProcessHandle handle = ProcessHandle.of(first.pid()).orElse(null);
     if (handle == null
         || !Files.exists(Path.of("/proc/%d/task/%<d/children".formatted(first.pid())))) {
@@ -122,7 +131,13 @@ public final class Cell {
   public Saved saved() {
     CellGroups.Limits limits = groups.limits();
     return new Saved(
-        name, files.onHost().toString(), files.inside().toString(), first.pid(), limits.memoryBytes(), limits.processes(), filtersGpus);
+        name,
+        files.onHost().toString(),
+        files.inside().toString(),
+        first.pid(),
+        limits.memoryBytes(),
+        limits.processes(),
+        filtersGpus);
   }
 
   /** In place of {@link #setUp}. */

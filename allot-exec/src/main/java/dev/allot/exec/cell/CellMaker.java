@@ -1,17 +1,13 @@
 package dev.allot.exec.cell;
 
 import dev.allot.exec.account.EtcMirror;
-import dev.allot.exec.limit.CellGroups;
-import dev.allot.exec.linux.Proxy;
-import dev.allot.exec.host.Vigil;
-import java.util.ArrayList;
-import java.time.Duration;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.JanitorWatch;
 import dev.allot.exec.host.Keyrings;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.host.Vigil;
 import dev.allot.exec.host.Zygote;
 import dev.allot.exec.isolation.Confinement;
 import dev.allot.exec.isolation.FilePlans;
@@ -21,6 +17,7 @@ import dev.allot.exec.isolation.NameKeeper;
 import dev.allot.exec.isolation.Namespaces;
 import dev.allot.exec.isolation.PidRange;
 import dev.allot.exec.limit.Capacity;
+import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
 import dev.allot.exec.limit.Janitor;
@@ -30,6 +27,7 @@ import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.mount.CellFiles;
 import dev.allot.exec.mount.FilePlan;
@@ -40,6 +38,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -60,7 +60,12 @@ public final class CellMaker implements AutoCloseable {
    * @param keepFor how long held runs wait for the peer's next process; null if none is held
    */
   public record Means(
-      Isolation isolation, CpuPriority priority, Cgroups parents, LeaseTimer lease, @Nullable Duration keepFor, @Nullable Inherited inherited) {}
+      Isolation isolation,
+      CpuPriority priority,
+      Cgroups parents,
+      LeaseTimer lease,
+      @Nullable Duration keepFor,
+      @Nullable Inherited inherited) {}
 
   /**
    * An earlier launcher's folder and groups, which are frozen. New cells join the kept ones there,
@@ -114,10 +119,16 @@ public final class CellMaker implements AutoCloseable {
     // Earlier releases left it there, where it kept the owner from copying the folder.
     Files.deleteIfExists(folder.resolve(BLANK));
     Inherited inherited = means.inherited();
-    cells = inherited != null ? inherited.cells() : Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
+    cells =
+        inherited != null
+            ? inherited.cells()
+            : Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
     blank = Folders.replace(cells.resolve(BLANK), "", "---------");
     String groupPrefix = groupPrefix(folder);
-    groups = inherited != null ? inherited.groups() : means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
+    groups =
+        inherited != null
+            ? inherited.groups()
+            : means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
     memoryBytes = memoryMb << 20;
     marginBytes = (lastResortMb - memoryMb) << 20;
     leftovers =
@@ -136,7 +147,8 @@ public final class CellMaker implements AutoCloseable {
       boolean keeps = isolation == Isolation.NAMESPACES && groups.freezer() != null;
       vigil = keeps && keepFor != null ? Vigil.in(cells, keepFor) : null;
       zygote =
-          Zygote.start(new JanitorWatch(means.lease(), groups.freezerOfAll(), vigil, janitor.command()));
+          Zygote.start(
+              new JanitorWatch(means.lease(), groups.freezerOfAll(), vigil, janitor.command()));
     } catch (IOException e) {
       janitor.clean(List::of);
       throw e;
@@ -185,7 +197,8 @@ public final class CellMaker implements AutoCloseable {
   }
 
   /** Its plan is empty, so every secret is covered again, as one may have been replaced. */
-  public Cell reattach(Cell.Saved saved, Descriptor connection, Descriptor ofOutput, Descriptor ofErrors)
+  public Cell reattach(
+      Cell.Saved saved, Descriptor connection, Descriptor ofOutput, Descriptor ofErrors)
       throws IOException {
     var files = new CellFiles(Path.of(saved.folder()), Path.of(saved.inside()), null);
     Cell cell =
@@ -323,7 +336,9 @@ public final class CellMaker implements AutoCloseable {
           case LANDLOCK -> landlock(plan, onHost);
           case NONE -> Confinement.NONE;
         };
-    Cell cell = new Cell(name, null, zygote, isolation, plan, files, groups.cell(name), weights, confinement);
+    Cell cell =
+        new Cell(
+            name, null, zygote, isolation, plan, files, groups.cell(name), weights, confinement);
     try {
       cell.setUp();
       return cell;

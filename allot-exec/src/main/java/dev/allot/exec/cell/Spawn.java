@@ -1,10 +1,10 @@
 package dev.allot.exec.cell;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-import dev.allot.api.Since;
 import static dev.allot.exec.linux.Linux.CLOCK_MONOTONIC;
+import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Since;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.CellDescriptors;
 import dev.allot.exec.host.TaskUser;
@@ -216,11 +216,23 @@ public final class Spawn {
    */
   @Since(7)
   public record Saved(
-      int fixedEnd, int reapedPid, int anyLeft, int replyBytes, long mainPid, List<Long> relayPids, long launchedAtNanos) {}
+      int fixedEnd,
+      int reapedPid,
+      int anyLeft,
+      int replyBytes,
+      long mainPid,
+      List<Long> relayPids,
+      long launchedAtNanos) {}
 
   public Saved saved() {
     return new Saved(
-        serversReport, reapedPid, anyLeft, list.replyBytes(), mainPidInCell, relayPids(), requireNonNull(launch).atNanos());
+        serversReport,
+        reapedPid,
+        anyLeft,
+        list.replyBytes(),
+        mainPidInCell,
+        relayPids(),
+        requireNonNull(launch).atNanos());
   }
 
   /** Goes on reading the replies to a list that an earlier process sent. */

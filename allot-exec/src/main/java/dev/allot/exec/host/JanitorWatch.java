@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param vigil null if the cells end with the peer
  * @param cleaner the words of the program that cleans up, if any
  */
-public record JanitorWatch(LeaseTimer lease, @Nullable Freezer freezer, @Nullable Vigil vigil, List<String> cleaner) {
+public record JanitorWatch(
+    LeaseTimer lease, @Nullable Freezer freezer, @Nullable Vigil vigil, List<String> cleaner) {
   /** Tells the janitor that the zygote or the peer has ended. Nobody sends this one by habit. */
   static final int END_SIGNAL = 60;
 

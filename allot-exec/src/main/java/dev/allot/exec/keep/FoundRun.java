@@ -1,9 +1,9 @@
 package dev.allot.exec.keep;
 
-import dev.allot.env.RecoveredRun;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.codec.Codec;
+import dev.allot.env.RecoveredRun;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.keep.SavedRun.Slot;

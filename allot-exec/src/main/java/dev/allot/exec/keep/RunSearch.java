@@ -37,7 +37,8 @@ public final class RunSearch {
     this.log = log;
     List<Holder.Reached> reached = new ArrayList<>();
     try {
-      LauncherSite site = Codec.PLAIN.decode(Files.readAllBytes(folder.resolve(FILE)), LauncherSite.class);
+      LauncherSite site =
+          Codec.PLAIN.decode(Files.readAllBytes(folder.resolve(FILE)), LauncherSite.class);
       Path cells = Path.of(site.cells());
       reachAll(cells, reached);
       if (!reached.isEmpty()) {

@@ -1,6 +1,5 @@
 package dev.allot.exec.limit;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,9 @@ public record Cgroups(
     IntFunction<@Nullable Cgroup> at =
         index -> {
           String word = words.get(index);
-          return word.isEmpty() ? null : new Cgroup(Path.of(word.substring(1)), word.startsWith("2"));
+          return word.isEmpty()
+              ? null
+              : new Cgroup(Path.of(word.substring(1)), word.startsWith("2"));
         };
     return new Cgroups(at.apply(0), at.apply(1), at.apply(2), at.apply(3), at.apply(4));
   }

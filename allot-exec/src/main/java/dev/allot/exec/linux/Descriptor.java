@@ -1,7 +1,5 @@
 package dev.allot.exec.linux;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import static dev.allot.exec.linux.Libc.check;
 import static dev.allot.exec.linux.Libc.syscall;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -14,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,9 @@ public final class Descriptor implements AutoCloseable {
     Descriptor socket = of("socket", syscall(Syscall.SOCKET, Linux.AF_UNIX, type));
     try (Descriptor folder = open(path.resolveSibling("."), Linux.O_PATH)) {
       byte[] address = socketAddress(folder.number, String.valueOf(path.getFileName()));
-      check("connect", syscall(Syscall.CONNECT, socket.number, Libc.inBuffer(address), address.length));
+      check(
+          "connect",
+          syscall(Syscall.CONNECT, socket.number, Libc.inBuffer(address), address.length));
       return socket;
     } catch (IOException e) {
       socket.close();
@@ -319,7 +321,14 @@ public final class Descriptor implements AutoCloseable {
   public @Nullable ByteBuffer readThrough(Descriptor file, long offset) throws IOException {
     Libc.buffer().putLong(offset);
     long count =
-        syscall(Syscall.SPLICE, number, 0, file.number, Libc.bufferAddress(), Libc.BUFFER_BYTES, SPLICE_F_NONBLOCK);
+        syscall(
+            Syscall.SPLICE,
+            number,
+            0,
+            file.number,
+            Libc.bufferAddress(),
+            Libc.BUFFER_BYTES,
+            SPLICE_F_NONBLOCK);
     if (count == -Linux.EAGAIN) {
       return Libc.buffer().limit(0);
     }

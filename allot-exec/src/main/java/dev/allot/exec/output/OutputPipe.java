@@ -1,12 +1,12 @@
 package dev.allot.exec.output;
 
-import java.util.List;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ListenableFutureTask;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.linux.Descriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -56,7 +56,8 @@ public final class OutputPipe implements AutoCloseable {
   }
 
   /** With {@code kept}, it goes on where an earlier process ended, which uses the disk. */
-  public OutputPipe(OutputLog log, SpillFile spill, @Nullable Kept kept, Executor copier, Runnable wake)
+  public OutputPipe(
+      OutputLog log, SpillFile spill, @Nullable Kept kept, Executor copier, Runnable wake)
       throws IOException {
     this.copier = copier;
     this.log = log;

@@ -1,11 +1,5 @@
 package dev.allot.exec.run;
 
-import java.util.stream.Stream;
-import dev.allot.exec.linux.Descriptor;
-import dev.allot.exec.output.OutputPipe;
-import dev.allot.env.RunHandle;
-import dev.allot.exec.keep.FoundRun;
-import dev.allot.exec.keep.KeptRun;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +10,7 @@ import dev.allot.api.Output;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
 import dev.allot.exec.account.AccountRefused;
@@ -35,14 +30,18 @@ import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.image.UnpackedImage;
 import dev.allot.exec.isolation.Gpus;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.limit.Leftovers;
 import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.output.OutputPipe;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
 import dev.allot.exec.step.JobSteps;
@@ -57,6 +56,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
@@ -497,7 +497,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
     var cellLimits = new CellGroups.Limits(memoryBytes, processLimit);
     ForkServer.Kind kind = kindOfServer(cellLimits);
-    Cell cell = found != null ? launcher.cells().takeOver(found.cell(), tenant) : launcher.cells().take(tenant, cellLimits, kind, this);
+    Cell cell =
+        found != null
+            ? launcher.cells().takeOver(found.cell(), tenant)
+            : launcher.cells().take(tenant, cellLimits, kind, this);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
     var note = new KillNote(launch);
@@ -507,7 +510,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       if (kind != null) {
         cell.admitServer(kind);
       }
-      boolean filtersGpus = found != null ? found.parts().cell().filtersGpus() : launcher.cellMaker().keepToGpus(cell, tenant.gpus());
+      boolean filtersGpus =
+          found != null
+              ? found.parts().cell().filtersGpus()
+              : launcher.cellMaker().keepToGpus(cell, tenant.gpus());
       Map<String, String> ofCell =
           filtersGpus
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
@@ -523,7 +529,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
         return neverBegun();
       }
       Spawn spawn =
-          found != null ? cell.resume(command, tenant.user(), found.parts().spawn()) : cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
+          found != null
+              ? cell.resume(command, tenant.user(), found.parts().spawn())
+              : cell.prepare(
+                  command, tenant.user(), launcher.cellMaker().priority(), desired.held());
       // A hung disk may have held up the steps above until the task was given to another peer.
       if (found == null && !desired.awaitStart()) {
         return neverBegun();
@@ -540,7 +549,16 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       cell.groups().setKillsAll(!launch.policy().survivesOom());
       Supervision begun =
           new Supervision(
-              cell, spawn, desired, times, share, limits, new LeftoverGrace(launch), note, kept, found);
+              cell,
+              spawn,
+              desired,
+              times,
+              share,
+              limits,
+              new LeftoverGrace(launch),
+              note,
+              kept,
+              found);
       supervision = begun;
       long beganAtNanos = System.nanoTime();
       entrance.open(new Entrance.Place(launcher.cellMaker(), cell, tenant, command));
@@ -631,7 +649,8 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
   }
 
-  private void hold(Launcher launcher, Supervision seen, Spawn spawn, OutputPipe stdout, OutputPipe stderr) {
+  private void hold(
+      Launcher launcher, Supervision seen, Spawn spawn, OutputPipe stdout, OutputPipe stderr) {
     JobSteps steps = jobSteps;
     List<Descriptor> ofRelays = steps == null ? List.of() : steps.whenCalled(kept::bar);
     Staging staged = staging;

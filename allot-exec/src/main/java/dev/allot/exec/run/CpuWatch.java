@@ -1,9 +1,9 @@
 package dev.allot.exec.run;
 
-import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.ProcessTree;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.CpuShare;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.allot.exec.run;
 
-import dev.allot.exec.keep.KeptRun;
 import dev.allot.env.Runner;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.LeaseTimer;
+import dev.allot.exec.keep.KeptRun;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package dev.allot.exec.run;
 
-import java.util.function.BiConsumer;
-import dev.allot.exec.keep.FoundRun;
-import dev.allot.exec.keep.KeptRun;
 import dev.allot.api.TaskSignal;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
@@ -10,6 +7,8 @@ import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.LaunchGate;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.ProcessTree;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,8 @@ final class Supervision {
       LeftoverGrace grace,
       KillNote note,
       KeptRun kept,
-      @Nullable FoundRun found) throws IOException {
+      @Nullable FoundRun found)
+      throws IOException {
     this.kept = kept;
     this.found = found;
     this.note = note;
@@ -177,9 +178,19 @@ final class Supervision {
   void run(byte[] input, RunOutput output, Executor copier, BiConsumer<OutputPipe, OutputPipe> hold)
       throws IOException, InterruptedException {
     try (OutputPipe stdout =
-            new OutputPipe(output.stdout(), cell.spillOf(1), found == null ? null : found.stdout(), copier, desired::wake);
+            new OutputPipe(
+                output.stdout(),
+                cell.spillOf(1),
+                found == null ? null : found.stdout(),
+                copier,
+                desired::wake);
         OutputPipe stderr =
-            new OutputPipe(output.stderr(), cell.spillOf(2), found == null ? null : found.stderr(), copier, desired::wake);
+            new OutputPipe(
+                output.stderr(),
+                cell.spillOf(2),
+                found == null ? null : found.stderr(),
+                copier,
+                desired::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
@@ -256,7 +267,8 @@ final class Supervision {
     }
   }
 
-  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm, Runnable save) throws IOException {
+  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm, Runnable save)
+      throws IOException {
     boolean stoodStill = false;
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
       // After SIGTERM, the worker says how long the processes have to save their work.

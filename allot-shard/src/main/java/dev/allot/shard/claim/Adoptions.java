@@ -1,6 +1,5 @@
 package dev.allot.shard.claim;
 
-import dev.allot.view.PlannedStop;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -21,6 +20,7 @@ import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.Roster;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,12 +77,15 @@ public final class Adoptions {
   boolean park(Claim claim) {
     PeerId worker = requireNonNull(claim.worker());
     long nowMs = loop.wallMs();
-    if (claim.state() != Claim.State.RUNNING || !claim.mayHaveStarted() || claim.custody() == null) {
+    if (claim.state() != Claim.State.RUNNING
+        || !claim.mayHaveStarted()
+        || claim.custody() == null) {
       return false;
     }
     Claim.Heir heir = heirOf(worker, claim);
     // A new owner only guesses when the worker fell silent, by more than a kept run's age.
-    long untilMs = heir == Claim.Heir.UNKNOWN ? state.suspectedAtMs.getOrDefault(worker, nowMs) : nowMs;
+    long untilMs =
+        heir == Claim.Heir.UNKNOWN ? state.suspectedAtMs.getOrDefault(worker, nowMs) : nowMs;
     long ranMs = untilMs - claim.grantedAtMs();
     if (hasLeftForGood(worker, heir) || state.patienceMs(claim, ranMs, heir) == 0) {
       return false;
@@ -105,7 +108,10 @@ public final class Adoptions {
     boolean restarts =
         router.view().stopped(removed)
             && router.view().away().stream()
-                .anyMatch(peer -> peer.id().equals(removed) && peer.plannedStop().is(PlannedStop.Kind.RESTART));
+                .anyMatch(
+                    peer ->
+                        peer.id().equals(removed)
+                            && peer.plannedStop().is(PlannedStop.Kind.RESTART));
     return restarts ? Claim.Heir.EXPECTED : Claim.Heir.UNKNOWN;
   }
 
@@ -130,7 +136,8 @@ public final class Adoptions {
         Claim claim = claimOf(plea);
         forget(claim.task());
         Claim.Heir next = heirOf(plea.heir(), claim);
-        if (hasLeftForGood(plea.heir(), next)) {
+        long ranMs = requireNonNull(claim.absence()).ranMs();
+        if (hasLeftForGood(plea.heir(), next) || state.patienceMs(claim, ranMs, next) == 0) {
           lose.accept(claim);
         } else {
           waitAnew(claim, next);
@@ -144,7 +151,8 @@ public final class Adoptions {
   private void waitAnew(Claim claim, Claim.Heir heir) {
     Claim.Absence last = requireNonNull(claim.absence());
     state.setClaim(
-        claim.task(), claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs(), heir)));
+        claim.task(),
+        claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs(), heir)));
     batch.use();
   }
 
@@ -301,7 +309,13 @@ public final class Adoptions {
       return new Explanation(
           Explanation.Cause.SUSPENDED,
           "Its peer %s %s. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
-              .formatted(claim.host(), requireNonNull(claim.absence()).heir() == Claim.Heir.EXPECTED ? "is being restarted" : "fell silent, and was removed", Times.roughly(leftMs(claim)), claim.attempts().size()));
+              .formatted(
+                  claim.host(),
+                  requireNonNull(claim.absence()).heir() == Claim.Heir.EXPECTED
+                      ? "is being restarted"
+                      : "fell silent, and was removed",
+                  Times.roughly(leftMs(claim)),
+                  claim.attempts().size()));
     }
     String lack =
         affordable(plea)

@@ -239,7 +239,9 @@ public final class ShardState {
       if (claim.awaitsOutcome()) {
         PeerId worker = requireNonNull(claim.worker());
         boolean suspect = !view.trusts(worker);
-        boolean mayBeParked = suspect && patienceMs(claim, loop.wallMs() - claim.grantedAtMs(), Claim.Heir.UNKNOWN) > 0;
+        boolean mayBeParked =
+            suspect
+                && patienceMs(claim, loop.wallMs() - claim.grantedAtMs(), Claim.Heir.UNKNOWN) > 0;
         queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
         if (suspect) {
           silent.add(worker);

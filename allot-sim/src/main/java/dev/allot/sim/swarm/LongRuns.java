@@ -1,7 +1,5 @@
 package dev.allot.sim.swarm;
 
-import dev.allot.env.RunHandle;
-import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
@@ -10,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.RunHandle;
 import dev.allot.lane.LaneTree;
 import dev.allot.sim.check.AdoptionCheck;
 import dev.allot.sim.check.JobCheck;
@@ -104,7 +103,11 @@ final class LongRuns {
     boolean planned = dice.chance(0.4);
     List<TaskStory> kept =
         runs.agesMsOn(Faults.machines(victims)).entrySet().stream()
-            .filter(run -> planned || (run.getValue() >= KEPT_AFTER_MS && run.getKey().request().sleepMs() == null))
+            .filter(
+                run ->
+                    planned
+                        || (run.getValue() >= KEPT_AFTER_MS
+                            && run.getKey().request().sleepMs() == null))
             .map(Map.Entry::getKey)
             .filter(story -> stories.contains(story) && (planned || lostAfterMs(story) >= BRIEF_MS))
             .toList();

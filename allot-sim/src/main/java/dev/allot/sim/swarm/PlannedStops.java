@@ -117,7 +117,10 @@ record PlannedStops(
   /** Restarts these peers of a calm pool, however long their tasks make that take. */
   void restart(List<SimulatedHost> hosts, long withinMs) {
     List<Peer> before = hosts.stream().map(SimulatedHost::peer).toList();
-    send(Action.RESTART, StopRequest.of(hosts.stream().map(SimulatedHost::name).toArray(String[]::new)).withPercent(100));
+    send(
+        Action.RESTART,
+        StopRequest.of(hosts.stream().map(SimulatedHost::name).toArray(String[]::new))
+            .withPercent(100));
     BooleanSupplier done =
         () -> !anyPlanned() && hosts.stream().map(SimulatedHost::peer).noneMatch(before::contains);
     if (!pool.await(done, READ_THE_STATUS_AFTER_MS)) {

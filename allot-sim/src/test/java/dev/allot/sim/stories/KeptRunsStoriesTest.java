@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import dev.allot.task.TaskId;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
@@ -15,6 +14,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.peer.Peer;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.TaskId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -25,7 +25,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A peer's process ends under a command that has run for 10 s of 100. */
 class KeptRunsStoriesTest {
   private static final TaskRequest ONCE =
-      TaskRequest.builder("a").command(List.of("sleep", "100")).needs(List.of("far")).atMostOnce(true).build();
+      TaskRequest.builder("a")
+          .command(List.of("sleep", "100"))
+          .needs(List.of("far"))
+          .atMostOnce(true)
+          .build();
 
   private Stage stage = stageOf(lane(1), 5, 1);
 
@@ -52,7 +56,13 @@ class KeptRunsStoriesTest {
   @Test
   void anOutcomeThatWasNotRecordedOutlivesACrash() {
     String id = start(ONCE);
-    stage.world.network().lose(envelope -> envelope.body() instanceof OwnerMessage.Report report && !report.outcomes().isEmpty());
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.body() instanceof OwnerMessage.Report report
+                    && !report.outcomes().isEmpty());
     stage.world.runForMs(95_000);
     crashFor(1_000);
     stage.world.network().lose(_ -> false);
@@ -72,7 +82,8 @@ class KeptRunsStoriesTest {
 
   @Test
   void aRunThatWasToldToEndIsNotTakenOver() {
-    String id = start(ONCE.toBuilder().command(List.of("stubborn", "14")).timeLimitMs(9_000L).build());
+    String id =
+        start(ONCE.toBuilder().command(List.of("stubborn", "14")).timeLimitMs(9_000L).build());
     crashFor(1_000);
     stage.world.runForMs(20_000);
 
@@ -109,7 +120,8 @@ class KeptRunsStoriesTest {
     stage.world.runForMs(120_000);
 
     assertThat(worker().peer()).isNull();
-    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).message()).contains("restarted");
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).message())
+        .contains("restarted");
     stage.pool.start(worker());
     assertSurvives(id);
   }
@@ -138,7 +150,9 @@ class KeptRunsStoriesTest {
   @Test
   void aStopStillWaitsForIt() {
     String id = start(ONCE);
-    stage.<Stops>call((api, reply) -> api.planStops(StopRequest.Action.STOP, StopRequest.of(worker().name()), reply));
+    stage.<Stops>call(
+        (api, reply) ->
+            api.planStops(StopRequest.Action.STOP, StopRequest.of(worker().name()), reply));
 
     assertSurvives(id);
   }
@@ -156,12 +170,16 @@ class KeptRunsStoriesTest {
 
     assertThat(
             stage.pool.await(
-                () -> stage.pool.hosts().stream().allMatch(host -> host.ready() && !before.contains(host.peer())),
+                () ->
+                    stage.pool.hosts().stream()
+                        .allMatch(host -> host.ready() && !before.contains(host.peer())),
                 600_000))
         .isTrue();
     stage.world.runForMs(10_000);
     assertThat(stage.runs(_ -> true)).hasSameSizeAs(ids);
-    assertThat(ids).map(stage::task).allMatch(task -> task.state() == Task.State.RUNNING && task.cause() == null);
+    assertThat(ids)
+        .map(stage::task)
+        .allMatch(task -> task.state() == Task.State.RUNNING && task.cause() == null);
   }
 
   private String start(TaskRequest task) {

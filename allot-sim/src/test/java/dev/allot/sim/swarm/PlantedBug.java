@@ -106,7 +106,10 @@ enum PlantedBug {
       boolean refusedLately""",
       Promise.ONE_RESULT),
   ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN(
-      "shard/claim/Adoptions", "return Claim.Heir.PRESENT;", "return Claim.Heir.UNKNOWN;", Promise.PROGRESS),
+      "shard/claim/Adoptions",
+      "return Claim.Heir.PRESENT;",
+      "return Claim.Heir.UNKNOWN;",
+      Promise.PROGRESS),
   TAKE_A_RESTART_FOR_A_STOP(
       "shard/claim/Adoptions", "return restarts ?", "return false ?", Promise.PROGRESS),
   END_KEPT_RUNS_AT_A_RESTART(
@@ -116,7 +119,10 @@ enum PlantedBug {
   SAVE_NO_OUTCOME(
       "worker/KeptRuns", "handle.saveOutcome(Codec.PLAIN.encode(outcome));", "", Promise.PROGRESS),
   CHARGE_FOR_THE_PEERS_ABSENCE(
-      "worker/Execution", "progress, saved.ranOnMicros());", "progress, saved.ranOnMicros() + saved.stoodMicros());", Promise.CONSERVATION),
+      "worker/Execution",
+      "progress, saved.ranOnMicros());",
+      "progress, saved.ranOnMicros() + saved.stoodMicros());",
+      Promise.CONSERVATION),
   START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
@@ -294,7 +300,12 @@ enum PlantedBug {
           KILL_A_RUN_IN_AN_OUTAGE,
           KEEP_A_RUN_FROZEN_FOR_EVER ->
           LongRuns.drawnBy(seed);
-      case ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN, TAKE_A_RESTART_FOR_A_STOP, END_KEPT_RUNS_AT_A_RESTART, RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT, SAVE_NO_OUTCOME, CHARGE_FOR_THE_PEERS_ABSENCE ->
+      case ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN,
+          TAKE_A_RESTART_FOR_A_STOP,
+          END_KEPT_RUNS_AT_A_RESTART,
+          RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT,
+          SAVE_NO_OUTCOME,
+          CHARGE_FOR_THE_PEERS_ABSENCE ->
           LongRuns.drawnBy(seed) && LongRuns.keepsRunsIn(seed);
       default -> true;
     };
