@@ -103,8 +103,8 @@ class Peer:
     def kill(self) -> None:
         if self._process and self.is_running():
             self._killed.add(self._process.pid)
-            self._killed_at[self._run_logs[-1]] = now()
             self._signal("kill", signal.SIGKILL)
+            self._killed_at[self._run_logs[-1]] = now()
 
     def expect_refusal(self) -> None:
         """The process that has just been started should exit with an error."""

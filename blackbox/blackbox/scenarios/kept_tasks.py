@@ -1,5 +1,7 @@
 """Tasks whose peers' processes are killed or restarted under them."""
 
+import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -7,7 +9,7 @@ from pathlib import Path
 from blackbox.record import Json
 from blackbox.rig.file_store import FolderStore
 from blackbox.rig.peer import Peer
-from blackbox.scenarios.adoption import ONE_LANE, STABLE
+from blackbox.scenarios.adoption import LINES, ONE_LANE, STABLE
 from blackbox.scenarios.restarts import operate
 from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now, wait_until
@@ -28,10 +30,11 @@ def _found(stage: Stage, keep_for: str) -> list[Peer]:
     return stage.pool.peers[STABLE:]
 
 
-def _processes(*names: str) -> list[str]:
-    """Of the scenario's own sandbox."""
-    listed = subprocess.run(["ps", "-eo", "stat=,comm="], capture_output=True, text=True).stdout
-    return [line for line in listed.splitlines() if line.split()[-1] in names and line[0] != "Z"]
+def _processes(*names: str) -> list[int]:
+    """The pids of those in the scenario's own sandbox."""
+    listed = subprocess.run(["ps", "-eo", "pid=,stat=,comm="], capture_output=True, text=True)
+    rows = (line.split(maxsplit=2) for line in listed.stdout.splitlines())
+    return [int(pid) for pid, state, name in rows if name in names and state[0] != "Z"]
 
 
 def _until(mark: Path) -> str:
@@ -86,6 +89,31 @@ def tasks_outlive_crashes(stage: Stage) -> None:
     stage.require("tidy", gone, "only each peer's own zygote is left")
 
 
+@scenario(peers=4, tree=ONE_LANE)
+def tasks_end_without_a_peer(stage: Stage) -> None:
+    """One task ends as its peer dies, and keeps its result. One is killed then, and runs again."""
+    (worker,) = _found(stage, "10m")
+    mark, name = stage.folder / "end", "allot-victim"
+    ending = stage.tasks.command("batch", 0, 7, f"{_until(mark)}; seq {LINES}", needs=["far"])
+    victim = stage.tasks.command("batch", 0, needs=["far"])
+    victim["command"] = ["sh", "-c", f"printf {name} >/proc/$$/comm; [ $ALLOT_ATTEMPT = 2 ] || sleep 600"]
+    ends, killed = stage.store([stage.foretell(ending, "failed", exit_code=7), stage.foretell(victim, "succeeded")])
+    stage.await_reports([ends], "start")
+    time.sleep(KEPT_AFTER_S)
+    worker.pause()
+    mark.touch()
+    stage.await_reports([ends], "end")
+    stage.pool.kill(worker)
+    time.sleep(1)
+    os.kill(_processes(name)[0], signal.SIGKILL)
+    stage.pool.heal()
+    stage.finish([ends, killed])
+
+    _require_once(stage, *stage.read([ends]))
+    lines = "".join(f"{number + 1}\n" for number in range(LINES))
+    stage.require("output", stage.pool.allot("logs", ends).stdout.startswith(lines), "it is whole")
+
+
 @scenario(peers=5, tree=ONE_LANE)
 def tasks_outlive_a_roll(stage: Stage) -> None:
     """Every peer of a full pool is restarted, and waits for none of its tasks."""
@@ -131,7 +159,7 @@ def kept_tasks_end_with_their_peer(stage: Stage) -> None:
     stopped.terminate()
     stage.pool.await_exit(stopped)
 
-    def left() -> list[str]:
+    def left() -> list[int]:
         return _processes("sleep", "allot-holder", "allot-janitor")
 
     stage.require("tidy", wait_until(lambda: len(left()) == STABLE, PATIENCE_S), f"left: {left()}")

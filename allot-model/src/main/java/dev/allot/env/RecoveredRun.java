@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RecoveredRun {
   /**
+   * What was saved.
+   *
    * @param claim as given to {@link Runner.Run#keep}
    * @param outcome null unless the run is over, and then nothing else is left of it
    * @param ranOnMicros from the saving of its progress until the freeze

@@ -50,7 +50,6 @@ final class Devices {
             });
   }
 
-  /** For a task that has its devices already. */
   /** An earlier process may have had others. */
   boolean includes(Map<String, List<String>> names) {
     return names.entrySet().stream()
@@ -60,6 +59,7 @@ final class Devices {
                     && free.get(kind.getKey()).containsAll(kind.getValue()));
   }
 
+  /** For a task that has its devices already. */
   void inherit(Tenant task, Map<String, List<String>> names) {
     if (!task.devices().isEmpty()) {
       held.put(task, names);

@@ -6,7 +6,7 @@ import dev.allot.codec.Codec;
 import dev.allot.env.RecoveredRun;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellMaker;
-import dev.allot.exec.keep.SavedRun.Slot;
+import dev.allot.exec.keep.RunSlots.Slot;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.output.OutputPipe;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A run, or only its outcome, as an earlier process left it with a {@link Holder}. */
 public final class FoundRun {
-  // The order in which a holder has them. The file of the SavedRun is the first.
+  // The order in which a holder has them. The file of the RunSlots is the first.
   private static final int CELLS_ZYGOTE = 1;
   private static final int CELL = 2;
   private static final int STDOUT = 3;
@@ -38,13 +38,13 @@ public final class FoundRun {
     this.kept = kept;
     earlier = reached.holder();
     held = reached.held();
-    var saved = new SavedRun(held.getFirst());
+    var saved = new RunSlots(held.getFirst());
     claim = saved.require(Slot.CLAIM);
     outcome = saved.get(Slot.OUTCOME);
     alive = outcome == null ? read(saved, frozenAtNanos) : null;
   }
 
-  private static Alive read(SavedRun saved, long frozenAtNanos) throws IOException {
+  private static Alive read(RunSlots saved, long frozenAtNanos) throws IOException {
     if (saved.get(Slot.BAR) != null || saved.get(Slot.DOUBT) != null) {
       throw new IOException("it was ending, or had steps or entered commands");
     }

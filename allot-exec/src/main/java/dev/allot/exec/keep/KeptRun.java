@@ -9,7 +9,7 @@ import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.Zygote;
-import dev.allot.exec.keep.SavedRun.Slot;
+import dev.allot.exec.keep.RunSlots.Slot;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.log.Log;
 import java.io.IOException;
@@ -21,7 +21,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run's {@link SavedRun} and {@link Holder}. It does nothing until the worker asks, so a brief
+ * One run's {@link RunSlots} and {@link Holder}. It does nothing until the worker asks, so a brief
  * run costs nothing. If anything fails, the run merely ends with its peer.
  */
 public final class KeptRun implements RunHandle {
@@ -34,7 +34,7 @@ public final class KeptRun implements RunHandle {
   /** Guards the descriptors on their way to a holder. It may be held while a disk hangs. */
   private final Object holding = new Object();
 
-  private volatile @Nullable SavedRun saved;
+  private volatile @Nullable RunSlots saved;
   private volatile @Nullable Holder holder;
   private volatile boolean barred;
   private volatile boolean ending;
@@ -72,7 +72,7 @@ public final class KeptRun implements RunHandle {
 
   public synchronized void begin(byte[] claim) {
     try {
-      saved = barred ? null : new SavedRun(Descriptor.inMemory("allot-run"));
+      saved = barred ? null : new RunSlots(Descriptor.inMemory("allot-run"));
       put(Slot.CLAIM, claim);
     } catch (IOException e) {
       failed(e);
@@ -83,7 +83,7 @@ public final class KeptRun implements RunHandle {
   void resume(Zygote zygote, Path socket, List<Descriptor> held) throws IOException {
     holder = Holder.start(zygote, socket, held);
     synchronized (this) {
-      saved = new SavedRun(held.getFirst());
+      saved = new RunSlots(held.getFirst());
       hasProgress = true;
     }
   }
@@ -98,7 +98,7 @@ public final class KeptRun implements RunHandle {
     background.execute(
         () -> {
           synchronized (holding) {
-            SavedRun file = saved;
+            RunSlots file = saved;
             if (!detached && !barred && file != null) {
               startHolder(maker, cell, file, streams);
             }
@@ -107,7 +107,7 @@ public final class KeptRun implements RunHandle {
   }
 
   private void startHolder(
-      CellMaker maker, Cell cell, SavedRun file, Callable<List<Descriptor>> streams) {
+      CellMaker maker, Cell cell, RunSlots file, Callable<List<Descriptor>> streams) {
     try {
       List<Descriptor> held = new ArrayList<>();
       held.addAll(List.of(file.file(), maker.zygote().connection(), cell.first().connection()));
@@ -194,7 +194,7 @@ public final class KeptRun implements RunHandle {
   }
 
   private synchronized void put(Slot slot, byte[] content) {
-    SavedRun file = saved;
+    RunSlots file = saved;
     try {
       if (file != null) {
         file.put(slot, content);
@@ -208,7 +208,7 @@ public final class KeptRun implements RunHandle {
   private synchronized void failed(Exception cause) {
     log.sayRarely("keep", "a task will not outlive this peer's process: " + cause);
     barred = true;
-    SavedRun file = saved;
+    RunSlots file = saved;
     try {
       if (file != null) {
         file.file().truncate();

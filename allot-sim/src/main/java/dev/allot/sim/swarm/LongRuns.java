@@ -55,6 +55,7 @@ final class LongRuns {
   private final Consumer<String> log;
   private final List<TaskStory> stories = new ArrayList<>();
   private final List<TaskStory> survivors = new ArrayList<>();
+  private final List<TaskStory> cutShort = new ArrayList<>();
 
   LongRuns(
       SimulatedPool pool,
@@ -89,29 +90,50 @@ final class LongRuns {
     return new Dice(new SplittableRandom(seed * RunHandle.class.getName().hashCode())).chance(0.5);
   }
 
-  /** Kills or restarts peers. Every command there must go on, if it is five seconds old. */
+  /** Kills or restarts the peers of young commands, some of which end just then. */
   void restartPeers(PlannedStops stops) {
-    List<SimulatedHost> victims = drawVictims();
-    // Tasks that are young, and tasks that end while their outcomes cannot be recorded.
-    for (int left = lanesWithNoLimit().isEmpty() ? 0 : dice.between(1, 4); left > 0; left--) {
-      TaskRequest common = TaskRequest.builder(dice.oneOf(lanesWithNoLimit())).build();
-      List<String> command = List.of("sleep", "" + dice.between(8_000, 30_000) / 1e3);
-      stories.add(tasks.create(common.toBuilder().command(command).build(), Long.MAX_VALUE));
-      teams.insistOn(List.of(stories.getLast()));
+    for (int left = lanesWithNoLimit().isEmpty() ? 0 : 3; left > 0; left--) {
+      List<TaskStory> young = Stream.generate(this::drawYoung).limit(dice.between(2, 6)).toList();
+      stories.addAll(young);
+      teams.insistOn(young);
+      world.runForMs(dice.between(7_000, 9_000));
+      List<SimulatedHost> busy =
+          pool.hosts().stream()
+              .filter(host -> young.stream().anyMatch(runs.agesMsOn(List.of(host.machine()))::containsKey))
+              .toList();
+      restart(busy.isEmpty() ? drawVictims() : List.of(dice.oneOf(busy)), stops);
+      pool.await(() -> pool.hosts().stream().allMatch(SimulatedHost::ready), BRIEF_MS);
+      world.runForMs(SLACK_MS);
     }
-    world.runForMs(dice.between(7_000, 12_000));
+  }
+
+  private TaskStory drawYoung() {
+    long lengthMs = dice.chance(0.5) ? dice.between(9_000, 12_000) : dice.between(12_000, 40_000);
+    TaskRequest.Builder task = TaskRequest.builder(dice.oneOf(lanesWithNoLimit()));
+    if (dice.chance(0.2)) {
+      task.sleepMs(lengthMs);
+    } else {
+      task.command(List.of("sleep", "" + lengthMs / 1e3));
+    }
+    return tasks.create(task.build(), Long.MAX_VALUE);
+  }
+
+  /** A restart may cost no run, and a kill no command that is old enough and is waited for. */
+  private void restart(List<SimulatedHost> victims, PlannedStops stops) {
     boolean planned = dice.chance(0.4);
-    List<TaskStory> kept =
-        runs.agesMsOn(Faults.machines(victims)).entrySet().stream()
-            .filter(
-                run ->
-                    planned
-                        || (run.getValue() >= KEPT_AFTER_MS
-                            && run.getKey().request().sleepMs() == null))
-            .map(Map.Entry::getKey)
-            .filter(story -> stories.contains(story) && (planned || lostAfterMs(story) >= BRIEF_MS))
-            .toList();
-    survivors.addAll(kept);
+    runs.agesMsOn(Faults.machines(victims))
+        .forEach(
+            (story, ageMs) -> {
+              if (!stories.contains(story)) {
+                return;
+              }
+              boolean kept = ageMs >= KEPT_AFTER_MS && story.request().sleepMs() == null && lostAfterMs(story) >= BRIEF_MS;
+              if (!planned && !kept) {
+                cutShort.add(story);
+              } else if (!cutShort.contains(story)) {
+                survivors.add(story);
+              }
+            });
     if (planned) {
       log.accept("fault: restart " + victims);
       stops.restart(victims, DRAIN_MS);

@@ -315,7 +315,7 @@ public final class Trial {
     boolean keeps = LongRuns.keepsRunsIn(seed);
     pool.hosts().forEach(host -> host.machine().commands().keepsRuns = keeps);
     longRuns.begin();
-    if (parks && keeps && own.chance(0.6)) {
+    if (parks && keeps && own.chance(0.8)) {
       longRuns.restartPeers(stops);
     } else if (parks && own.chance(0.4)) {
       longRuns.silenceBriefly();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What is saved of one run, in a file in memory. So a save waits for no disk, the task's secrets
  * reach none, and nothing is left after a reboot to be torn or stale.
  */
-record SavedRun(Descriptor file) {
+record RunSlots(Descriptor file) {
   /** Far apart, as the gaps of a file take no memory. A place must never change. */
   private static final long SLOT_BYTES = 1L << 30;
 
@@ -19,19 +19,25 @@ record SavedRun(Descriptor file) {
   /** Each may be empty. */
   enum Slot {
     /** Not empty while the run must not be recovered. */
-    BAR,
+    BAR(0),
     /** The same, while the peer may have read of its end. */
-    DOUBT,
-    CLAIM,
-    PARTS,
-    GAUGES,
-    PROGRESS,
-    OUTCOME
+    DOUBT(1),
+    CLAIM(2),
+    PARTS(3),
+    GAUGES(4),
+    PROGRESS(5),
+    OUTCOME(6);
+
+    final long offset;
+
+    Slot(int place) {
+      offset = place * SLOT_BYTES;
+    }
   }
 
   /** A kill cannot cut a write to one page short. Longer content is written only once. */
   void put(Slot slot, byte[] content) throws IOException {
-    long at = slot.ordinal() * SLOT_BYTES;
+    long at = slot.offset;
     int first = Math.min(content.length, PAGE_BYTES - Integer.BYTES);
     file.writeAt(at + PAGE_BYTES, ByteBuffer.wrap(content, first, content.length - first).slice());
     ByteBuffer head = ByteBuffer.allocate(Integer.BYTES + first);
@@ -40,7 +46,7 @@ record SavedRun(Descriptor file) {
 
   /** Null if it is empty. */
   byte @Nullable [] get(Slot slot) throws IOException {
-    long at = slot.ordinal() * SLOT_BYTES;
+    long at = slot.offset;
     byte[] head = file.readAt(at, Integer.BYTES);
     int length = head.length == 0 ? 0 : ByteBuffer.wrap(head).getInt();
     return length == 0 ? null : file.readAt(at + Integer.BYTES, length);
