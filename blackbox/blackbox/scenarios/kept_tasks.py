@@ -96,8 +96,14 @@ def tasks_end_without_a_peer(stage: Stage) -> None:
     mark, name = stage.folder / "end", "allot-victim"
     ending = stage.tasks.command("batch", 0, 7, f"{_until(mark)}; seq {LINES}", needs=["far"])
     victim = stage.tasks.command("batch", 0, needs=["far"])
-    victim["command"] = ["sh", "-c", f"printf {name} >/proc/$$/comm; [ $ALLOT_ATTEMPT = 2 ] || sleep 600"]
-    ends, killed = stage.store([stage.foretell(ending, "failed", exit_code=7), stage.foretell(victim, "succeeded")])
+    victim["command"] = [
+        "sh",
+        "-c",
+        f"printf {name} >/proc/$$/comm; [ $ALLOT_ATTEMPT = 2 ] || sleep 600",
+    ]
+    ends, killed = stage.store(
+        [stage.foretell(ending, "failed", exit_code=7), stage.foretell(victim, "succeeded")]
+    )
     stage.await_reports([ends], "start")
     time.sleep(KEPT_AFTER_S)
     worker.pause()

@@ -1,5 +1,6 @@
 package dev.allot.exec.keep;
 
+import dev.allot.api.Since;
 import dev.allot.codec.Codec;
 import dev.allot.exec.linux.Descriptor;
 import java.io.IOException;
@@ -36,6 +37,7 @@ record RunSlots(Descriptor file) {
   }
 
   /** A kill cannot cut a write to one page short. Longer content is written only once. */
+  @Since(7)
   void put(Slot slot, byte[] content) throws IOException {
     long at = slot.offset;
     int first = Math.min(content.length, PAGE_BYTES - Integer.BYTES);

@@ -77,7 +77,12 @@ class KeptOutputTest {
   }
 
   private OutputLog newLog() {
-    return new OutputLog(() -> folder.resolve("out"), false, InstantSource.system(), Runnable::run, new Log(_ -> {}));
+    return new OutputLog(
+        () -> folder.resolve("out"),
+        false,
+        InstantSource.system(),
+        Runnable::run,
+        new Log(_ -> {}));
   }
 
   private void assertWholeAfterACrash() throws IOException {

@@ -99,7 +99,9 @@ final class LongRuns {
       world.runForMs(dice.between(7_000, 9_000));
       List<SimulatedHost> busy =
           pool.hosts().stream()
-              .filter(host -> young.stream().anyMatch(runs.agesMsOn(List.of(host.machine()))::containsKey))
+              .filter(
+                  host ->
+                      young.stream().anyMatch(runs.agesMsOn(List.of(host.machine()))::containsKey))
               .toList();
       restart(busy.isEmpty() ? drawVictims() : List.of(dice.oneOf(busy)), stops);
       pool.await(() -> pool.hosts().stream().allMatch(SimulatedHost::ready), BRIEF_MS);
@@ -127,7 +129,10 @@ final class LongRuns {
               if (!stories.contains(story)) {
                 return;
               }
-              boolean kept = ageMs >= KEPT_AFTER_MS && story.request().sleepMs() == null && lostAfterMs(story) >= BRIEF_MS;
+              boolean kept =
+                  ageMs >= KEPT_AFTER_MS
+                      && story.request().sleepMs() == null
+                      && lostAfterMs(story) >= BRIEF_MS;
               if (!planned && !kept) {
                 cutShort.add(story);
               } else if (!cutShort.contains(story)) {
