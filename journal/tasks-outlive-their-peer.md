@@ -10,7 +10,7 @@ A task died with its peer. So a crash cost all of a machine's work, and `allot r
 
 It is on only with `--keep-tasks TIME`; "What is next" says why.
 
-1. When a run is 5 s old, the worker saves its claim and clock in a file in memory (`KeptRuns`, `RunSlots`), and saves the clock again at each change. The runner forks a **holder**, a proxy that keeps the run's descriptors open and gives copies to whoever calls at its socket. Brief tasks pay nothing.
+1. When a run is 4 s old, the worker saves its claim and clock in a file in memory (`KeptRuns`, `RunSlots`), and saves the clock again at each change. The runner forks a **holder**, a proxy that keeps the run's descriptors open and gives copies to whoever calls at its socket. Brief tasks pay nothing.
 2. When the peer ends, the janitor freezes all cells at once, stamps the time, and keeps a **vigil** for as long as any holder lives, up to `TIME`.
 3. Before it knocks, the next process calls at each socket (`RunSearch`). It takes the cells from the old janitor, freezes each kept one by itself, kills the others, and starts its own janitor and zygote on the same cgroups and folder.
 4. At its first view the worker makes orphans of them, and asks to adopt them as ever.
@@ -32,7 +32,18 @@ The kernel counts the references. A zygote ends when its connection closes, and 
 
 ## What works
 
-RESULTS
+All real peers ran as root, on four busy cores of one host, with the controllers of cgroup v1 and the freezer of v2.
+
+| Trial | Result |
+| --- | --- |
+| `tasks-outlive-crashes`: five kills of a worker | Four tasks kept their process, output, collected file, memory limit and exit code. |
+| By hand: a pause, then four kills | A spill of 4.8 MB and a `logs -f` of it were whole. A task that ended in the pause kept its code and 2 MB of output. A time limit of 40 s was charged 40.006 s across 30 s of absence. An `sbatch` job kept its output file and then ran a step. `exec` and a cancel worked afterwards, and the pool key stayed hidden. |
+| `tasks-outlive-a-roll`: three stable peers and two workers, with 40 endless tasks | 59 s, and no task started twice. Both sides were the same build. |
+| `kept-tasks-end-with-their-peer` | A dead peer's tasks stood still, and were killed after `TIME`. Neither that nor SIGTERM left a process. |
+| A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under three minutes, and no task started twice. A real one of that size has not been run. |
+| The six planted bugs | Each was caught by seed 60, while runs were still kept from 5 s and not 4. The first draw restarted any busy peer once; by seed 150 it had caught one, missed two, and was stopped. It now restarts the peers of young commands, three times. |
+
+LATEST
 
 ## Options
 
@@ -71,3 +82,11 @@ The black box took a kill for the end of every run on that host, and paired a pa
 9. `model/adopt.pml` has no crash that keeps a run. A peer that is not root is untried, and the cost of the `splice` is not measured.
 
 One change holds without the option. The tasks that `allot restart --task-wait` has ended are parked until the peer is back, or for `lost_after`, since the shard cannot tell whether a peer keeps runs.
+
+## Text for the release
+
+For the changelog: With `allot peer --keep-tasks 30m`, a task that has run for five seconds outlives a crash or a restart of its peer, and `allot restart` does not wait for it. [Machines and zones](../docs/machines.md#keeping-tasks-across-a-restart) says where that works.
+
+For the known issues: `--keep-tasks` does not work under the shipped unit on a host with only cgroup v2, nor in a container. Tasks in images or warm interpreters, and those that `srun` or `allot exec` has entered, still end with their peer.
+
+For the journal's index: Tasks outlive their peer's process: holders, the janitor's vigil, and when a shard waits for a young run.

@@ -141,6 +141,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       return null;
     }
     kept.begin(claim);
+    desired.wake();
     return kept;
   }
 

@@ -19,8 +19,8 @@ import java.util.Map;
 public final class AdoptionCheck implements Observer {
   private static final long MINUTE_MS = 60_000;
 
-  /** Five seconds, less what two dates may differ by. */
-  private static final long KEPT_AFTER_MS = 4_000;
+  /** Four seconds, less what two dates may differ by. */
+  private static final long KEPT_AFTER_MS = 3_000;
 
   /** A shard looks at its parked claims with each tick, and must then commit. */
   private static final long SLACK_MS = 3_000;

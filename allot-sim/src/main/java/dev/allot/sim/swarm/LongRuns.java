@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 final class LongRuns {
   private static final double SEEDS = 0.25;
   private static final long WORTH_A_WAIT_MS = 61_000;
-  private static final long KEPT_AFTER_MS = 6_000;
+  private static final long KEPT_AFTER_MS = 5_000;
   private static final int MOST_IN_A_LANE = 12;
 
   /** The brief silences end well within this time. */
