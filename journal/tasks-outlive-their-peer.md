@@ -67,6 +67,8 @@ Only the choice was built. The others were weighed against the code.
 
 The first roll of real peers repeated 4 of 40 tasks, though the simulator's had repeated none. Their shard had a new owner, which knows only that the worker is gone, and guesses that it fell silent 13 s ago. Runs of 15 s thus looked 2 s old. The simulated roll had begun 20 s in. Where an heir is known, a claim's age now counts up to its parking (`aYoungRunOutlivesTheRestartOfThePeerThatOwnsItsShard`).
 
+A kill in the absence was first known by the run's ending before its first thaw. But a killed shell's children outlast it, so the run was thawed and failed with 137. The cell's own time of the main process's end now decides. Reading that code also showed that a run which was adopted before its thread first looked would never have been thawed.
+
 The black box took a kill for the end of every run on that host, and paired a pause with its end only within one incarnation. `no_process_outlives` now excuses the recorded attempt of an adopted run on a peer with the option, and `Peer.logged_runs` follows a run from one incarnation to the next.
 
 ## What is next

@@ -55,6 +55,7 @@ final class Supervision {
   private final KeptRun kept;
   private final @Nullable FoundRun found;
 
+  private final long madeAtNanos = System.nanoTime();
   private final List<Runnable> askers = new ArrayList<>();
   private boolean started;
   private boolean held;
@@ -96,6 +97,7 @@ final class Supervision {
     if (found != null) {
       started = true;
       held = true;
+      frozen = true;
       cpu.resume(found.parts(), found.gauges());
       limits.resume(found.gauges().peakBytes());
     }
@@ -118,7 +120,9 @@ final class Supervision {
 
   /** Whether it was killed while it had no peer, as by a service manager. */
   boolean killedInAbsence() {
-    return found != null && !everThawed && !killing && spawn.code() == Spawn.KILLED;
+    return found != null
+        && spawn.code() == Spawn.KILLED
+        && found.parts().spawn().launchedAtNanos() + spawn.lifeNanos() - madeAtNanos < 0;
   }
 
   /** Whether another process may have the cell's connection. */
