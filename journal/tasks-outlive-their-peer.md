@@ -38,12 +38,14 @@ All real peers ran as root, on four busy cores of one host, with the controllers
 | --- | --- |
 | `tasks-outlive-crashes`: five kills of a worker | Four tasks kept their process, output, collected file, memory limit and exit code. |
 | By hand: a pause, then four kills | A spill of 4.8 MB and a `logs -f` of it were whole. A task that ended in the pause kept its code and 2 MB of output. A time limit of 40 s was charged 40.006 s across 30 s of absence. An `sbatch` job kept its output file and then ran a step. `exec` and a cancel worked afterwards, and the pool key stayed hidden. |
-| `tasks-outlive-a-roll`: three stable peers and two workers, with 40 endless tasks | 59 s, and no task started twice. Both sides were the same build. |
+| `tasks-outlive-a-roll`: three stable peers and two workers, with 40 endless tasks | 59 s and 46 s in two runs, and no task started twice. Both sides were the same build. |
 | `kept-tasks-end-with-their-peer` | A dead peer's tasks stood still, and were killed after `TIME`. Neither that nor SIGTERM left a process. |
-| A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under three minutes, and no task started twice. A real one of that size has not been run. |
+| A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under three minutes, and no task started twice, when runs were still kept from 5 s. A real one of that size has not been run. |
 | The six planted bugs | Each was caught by seed 60, while runs were still kept from 5 s and not 4. The first draw restarted any busy peer once; by seed 150 it had caught one, missed two, and was stopped. It now restarts the peers of young commands, three times. |
 
-LATEST
+`tasks-end-without-a-peer` passes too. So do the static checks, the tests of formats and layers, the stories of kept runs and of adoption, and 40 swarm seeds, of which 20 keep runs. The last mend of `Supervision` came after the static checks and after `tasks-outlive-crashes`; the other three scenarios ran on it.
+
+These have not been run on this change: the other stories, among them those of stops and rolls, the other planted bugs, the older scenarios of the black box but one, and 34 of the 46 test classes of `allot-exec`, but for those of output. Run `.ci/run` first.
 
 ## Options
 
