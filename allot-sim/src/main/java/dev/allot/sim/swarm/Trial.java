@@ -303,6 +303,7 @@ public final class Trial {
         plan(repairs::wearDown);
       }
     }
+    new JobLists(pool, operator).demandThatTheyAgree();
   }
 
   private void outliveSilences() {
