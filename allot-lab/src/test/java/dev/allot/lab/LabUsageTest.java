@@ -16,7 +16,7 @@ class LabUsageTest {
   @TempDir Path home;
 
   @ParameterizedTest
-  @ValueSource(strings = {"bench-judge", "bench-commands", "sim", "swarm"})
+  @ValueSource(strings = {"bench-judge", "bench-commands", "bench-workers", "sim", "swarm"})
   void theLabsCommandsHaveHelpButAreNotListedForUsers(String command) {
     assertThat(new Shell(home).ok(command + " --help")).startsWith("Usage: allot " + command);
     assertThat(new Shell(home).ok("--help"))

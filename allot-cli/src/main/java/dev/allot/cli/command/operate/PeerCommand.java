@@ -273,7 +273,7 @@ public class PeerCommand extends Subcommand {
         notifyProgram);
   }
 
-  static final class Addresses implements ITypeConverter<Address> {
+  public static final class Addresses implements ITypeConverter<Address> {
     @Override
     public Address convert(String text) {
       try {

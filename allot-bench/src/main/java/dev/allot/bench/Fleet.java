@@ -1,0 +1,133 @@
+package dev.allot.bench;
+
+import com.google.common.base.Defaults;
+import com.google.common.reflect.Reflection;
+import dev.allot.env.Address;
+import dev.allot.env.Environment;
+import dev.allot.env.NodeId;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.Runner;
+import dev.allot.env.StateFile;
+import dev.allot.env.Store;
+import dev.allot.env.Trace;
+import dev.allot.log.Log;
+import dev.allot.node.PoolKey;
+import dev.allot.node.loop.NettyLoop;
+import dev.allot.node.net.TlsNetwork;
+import dev.allot.node.tls.PeerTls;
+import dev.allot.peer.Peer;
+import dev.allot.peer.Wire;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hosts many worker-only peers in one process, to measure what they cost real stable peers. Each
+ * has the real protocol and TLS links, but no disk or HTTP, and runs only tasks that sleep.
+ */
+public final class Fleet implements AutoCloseable {
+  /** Each turn of a loop ends with a look at the links of all its workers. */
+  private static final int WORKERS_A_LOOP = 100;
+
+  private static final long SLOT_MEMORY_MB = 4096;
+  private static final long LAUNCH_MICROS = 1_000;
+
+  private final PeerTls tls;
+  private final List<Address> join;
+  private final Log log;
+  private final List<NettyLoop> loops = new ArrayList<>();
+  private final List<TlsNetwork> networks = new ArrayList<>();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+  public Fleet(PoolKey key, List<Address> join, Log log) {
+    tls = new PeerTls(key::identities);
+    this.join = join;
+    this.log = log;
+  }
+
+  /** Starts one more worker. */
+  public void add(Address listen, int slots, String zone) throws IOException {
+    if (networks.size() % WORKERS_A_LOOP == 0) {
+      loops.add(new NettyLoop(failure::complete));
+    }
+    NettyLoop loop = loops.getLast();
+    String name = listen.host() + "-" + listen.port();
+    var config =
+        new PeerConfig(
+            listen, join, slots, List.of(), zone, name, "", Map.of(), NodeId.named(name), true);
+    var network = new TlsNetwork(loop, Wire.CODEC, tls, listen, listen, log);
+    networks.add(network);
+    var hollow = new Hollow(loop, slots);
+    var world =
+        new Environment(
+            loop,
+            network,
+            hollow.as(Store.class),
+            hollow.as(StateFile.class),
+            hollow.as(Runner.class),
+            new SplittableRandom(new SecureRandom().nextLong()),
+            hollow.as(Trace.class));
+    network.listen();
+    loop.execute(
+        () -> {
+          Peer peer = new Peer(config, world);
+          network.start(peer);
+          peer.start();
+        });
+  }
+
+  /** Waits until a worker has stopped on an internal error, and gives that. */
+  public Throwable awaitFailure() {
+    return failure.join();
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(NettyLoop::stopActions);
+    networks.forEach(TlsNetwork::close);
+    loops.forEach(NettyLoop::close);
+  }
+
+  /** A machine that keeps nothing, is always well, and fails every command. */
+  private record Hollow(NettyLoop loop, int slots) implements InvocationHandler {
+    <T> T as(Class<T> part) {
+      return Reflection.newProxy(part, this);
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, Object[] given) throws Throwable {
+      switch (method.getName()) {
+        case "write", "reserve", "stamp" -> loop.execute((Runnable) given[given.length - 1]);
+        case "rehearse" -> loop.execute(() -> ((LongConsumer) given[0]).accept(LAUNCH_MICROS));
+        case "checkAccounts" -> answer(given[1], List.of());
+        case "readOutput" -> answer(given[2], null);
+        case "start" -> answer(given[1], Runner.Exit.of(127, "this worker runs only sleep_ms\n"));
+        default -> {}
+      }
+      return switch (method.getName()) {
+        case "start" -> as(Runner.Run.class);
+        case "launching" -> new Runner.Launching(0, LAUNCH_MICROS, true);
+        case "memoryMb" -> proxy instanceof Runner ? SLOT_MEMORY_MB * slots : 0L;
+        case "canSlow" -> true;
+        default ->
+            method.isDefault()
+                ? InvocationHandler.invokeDefault(proxy, method, given)
+                : Defaults.defaultValue(method.getReturnType());
+      };
+    }
+
+    @SuppressWarnings("unchecked") // The method's name tells the type.
+    private void answer(Object callback, @Nullable Object value) {
+      loop.execute(() -> ((Consumer<@Nullable Object>) callback).accept(value));
+    }
+  }
+}
