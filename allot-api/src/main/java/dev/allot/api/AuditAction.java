@@ -37,7 +37,8 @@ public enum AuditAction {
   PEER_DRAIN,
   POOL_BACKUP,
   POOL_PAUSE,
-  POOL_RESUME;
+  POOL_RESUME,
+  WORKER_REVOKE;
 
   /** Such as {@code job.cancel}. It is stored, so it never changes. */
   public String word() {

@@ -41,6 +41,7 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
    * @param workerOnly it holds no shard and no vote
    * @param restartedAtMs when it joined, if it is a new process that followed a request to stop
    * @param memoryMb what its tasks may use in all, if that is known
+   * @param joinToken the name of the token that it joined with; null if it has the pool key
    */
   public record Peer(
       String id,
@@ -57,7 +58,42 @@ public record Peers(long epoch, List<Peer> peers, List<Peer> gone) {
       String disk,
       boolean workerOnly,
       @Nullable Long restartedAtMs,
-      @Nullable Long memoryMb) {
+      @Nullable Long memoryMb,
+      @Nullable String joinToken) {
+    public Peer(
+        String id,
+        String address,
+        int slots,
+        String state,
+        List<String> labels,
+        String zone,
+        String host,
+        String url,
+        Map<String, Integer> devices,
+        boolean cordoned,
+        @Nullable Long sinceMs,
+        String disk,
+        boolean workerOnly,
+        @Nullable Long restartedAtMs,
+        @Nullable Long memoryMb) {
+      this(
+          id,
+          address,
+          slots,
+          state,
+          labels,
+          zone,
+          host,
+          url,
+          devices,
+          cordoned,
+          sinceMs,
+          disk,
+          workerOnly,
+          restartedAtMs,
+          memoryMb,
+          null);
+    }
 
     public Peer {
       devices = requireNonNullElse(devices, Map.of());

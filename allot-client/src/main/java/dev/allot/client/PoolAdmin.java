@@ -13,6 +13,7 @@ import dev.allot.api.Stops;
 import dev.allot.api.Times;
 import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
+import dev.allot.api.WorkerBounds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,8 @@ public final class PoolAdmin {
       @Nullable String lane,
       boolean readOnly,
       @Nullable String expiresIn,
-      @Nullable String account) {}
+      @Nullable String account,
+      @Nullable WorkerBounds worker) {}
 
   private final Failover failover;
 
@@ -86,8 +88,43 @@ public final class PoolAdmin {
             lane,
             readOnly,
             lifetime == null ? null : Times.format(lifetime.toMillis()),
-            account);
+            account,
+            null);
     return failover.change(Call.post("/v1/tokens", body)).as(Token.class);
+  }
+
+  /**
+   * Makes a token with which workers join. They run only the lane's tasks, or all if it is null.
+   */
+  public Token createJoinToken(
+      String name, @Nullable String lane, WorkerBounds bounds, @Nullable Duration lifetime) {
+    var body =
+        new NewToken(
+            name,
+            lane,
+            false,
+            lifetime == null ? null : Times.format(lifetime.toMillis()),
+            null,
+            bounds);
+    return failover.change(Call.post("/v1/tokens", body)).as(Token.class);
+  }
+
+  /** Ends the credential of a worker that joined by token. Returns the name of that token. */
+  public List<String> revokeWorker(String peer) {
+    return failover
+        .change(Call.delete("/v1/workers/" + Call.escape(peer)))
+        .body()
+        .path("join_tokens")
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  /** As {@link #drain(Duration)}, for a worker that joined by token. Any peer passes it on. */
+  public void drainWorker(String peer, @Nullable Duration within) {
+    failover.send(
+        Call.post("/v1/workers/" + Call.escape(peer) + "/drain", Map.of())
+            .with("within", within == null ? null : within.toMillis() + "ms"));
   }
 
   /**

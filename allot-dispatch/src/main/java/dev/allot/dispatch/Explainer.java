@@ -245,6 +245,12 @@ final class Explainer {
           "It has an image, which no peer with %s can run. That takes skopeo, umoci, namespaces and Linux 5.12.",
           describe(shape));
     }
+    if (anyPeerFits(shape.within(Shape.ANY_LANE))) {
+      return say(
+          Cause.NO_ELIGIBLE_PEER,
+          "Every peer that has %s joined with a token for another lane.",
+          describe(shape));
+    }
     if (anyPeerFits(shape.as(null))) {
       return say(
           Cause.NO_ELIGIBLE_PEER,

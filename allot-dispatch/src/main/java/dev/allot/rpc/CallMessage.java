@@ -58,6 +58,10 @@ public sealed interface CallMessage extends Message {
   @Since(7)
   record ReadUse(long id, String task, int attempt) implements CallMessage {}
 
+  /** Asks a worker that serves no API to drain, and to be gone within this time if there is one. */
+  @Since(7)
+  record Drain(long id, @Nullable Long withinMs) implements CallMessage {}
+
   /** Asks an owner for the pool's load, as only owners hear the gossip. */
   record ReadLoad(long id) implements CallMessage {}
 

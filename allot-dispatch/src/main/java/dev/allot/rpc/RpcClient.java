@@ -31,6 +31,7 @@ public final class RpcClient {
   private final Loop loop;
   private final Router router;
   private final Map<Long, Consumer<Response>> awaited = new HashMap<>();
+  private final Map<Long, PeerId> askedOf = new HashMap<>();
   private final Set<ShardCall> open = new LinkedHashSet<>();
   private final BooleanSupplier inTouch;
   private final Shortcuts shortcuts;
@@ -89,7 +90,9 @@ public final class RpcClient {
       LongFunction<CallMessage> message,
       long timeoutMs,
       Consumer<@Nullable Response> onAnswer) {
-    router.send(peer, message.apply(await(timeoutMs, onAnswer)));
+    long id = await(timeoutMs, onAnswer);
+    askedOf.put(id, peer);
+    router.send(peer, message.apply(id));
   }
 
   /** Gives a new id, whose answer is taken as in {@link #ask}. */
@@ -100,11 +103,14 @@ public final class RpcClient {
             timeoutMs,
             () -> {
               awaited.remove(id);
+              askedOf.remove(id);
               onAnswer.accept(null);
             });
+
     awaited.put(
         id,
         response -> {
+          askedOf.remove(id);
           timeout.cancel();
           onAnswer.accept(response);
         });
@@ -141,6 +147,9 @@ public final class RpcClient {
   }
 
   public void receive(PeerId from, CallMessage.Answer answer) {
+    if (from.joinedByToken() && !from.equals(askedOf.get(answer.id()))) {
+      return;
+    }
     silent.remove(from);
     relayedSubmits.remove(answer.id());
     Consumer<Response> waiting = awaited.remove(answer.id());

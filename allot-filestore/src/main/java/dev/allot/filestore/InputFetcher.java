@@ -47,7 +47,7 @@ final class InputFetcher {
   private final FileCache cache;
   private final HeapBudget heap;
   private final FileLane lane;
-  private final LaneDepot depot;
+  private final InputDepot depot;
 
   /** The sources of one group have no path in common. */
   private final List<List<Source>> groups = new ArrayList<>();
@@ -57,7 +57,7 @@ final class InputFetcher {
   private final AtomicLong names = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
 
-  InputFetcher(FileCache cache, HeapBudget heap, FileLane lane, LaneDepot depot) {
+  InputFetcher(FileCache cache, HeapBudget heap, FileLane lane, InputDepot depot) {
     this.cache = cache;
     this.heap = heap;
     this.lane = lane;
@@ -135,7 +135,12 @@ final class InputFetcher {
           long listBytes = cached != null ? cached : depot.sizeOfSet(source.digest());
           try (var _ = heap.take(lane.identity(), listBytes)) {
             FileSet whole = FileSets.read(cache.get(lane, source.digest(), depot::set));
-            use.of(folderOf(source, whole), FileSets.matching(whole, source.wanted()));
+            Runnable done = depot.reading(source.digest(), whole);
+            try {
+              use.of(folderOf(source, whole), FileSets.matching(whole, source.wanted()));
+            } finally {
+              done.run();
+            }
           }
         });
   }

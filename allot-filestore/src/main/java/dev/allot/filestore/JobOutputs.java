@@ -54,6 +54,10 @@ final class JobOutputs {
   static final class Expired extends IOException {
     private static final long serialVersionUID = 1;
 
+    Expired(String message) {
+      super(message);
+    }
+
     Expired(FileLane lane, String job) {
       super(
           "lane %s has no job %s, or some of its results have expired, and their files with them"
@@ -77,8 +81,15 @@ final class JobOutputs {
     this.pool = pool;
   }
 
-  /** It throws rather than leave any out. */
+  /** What matters of the task that takes the files. */
+  record Taker(long acceptedAtMs, List<String> after) {}
+
   List<Collected> find(FileLane lane, JobInput input, Runner.Launch taker) throws IOException {
+    return find(lane, input, new Taker(taker.acceptedAtMs(), taker.after()));
+  }
+
+  /** It throws rather than leave any out. */
+  List<Collected> find(FileLane lane, JobInput input, Taker taker) throws IOException {
     JobChain chain = chain(lane, input);
     List<Pin> earlier = List.of();
     if (chain == null || !mayBeMeant(Pin.of(chain, List.of()), input, taker)) {
@@ -116,7 +127,7 @@ final class JobOutputs {
   }
 
   /** With no record to count them against, a damaged pin might be missed by nobody. */
-  private List<Pin> pinsWithoutRecord(FileLane lane, JobInput input, Runner.Launch taker)
+  private List<Pin> pinsWithoutRecord(FileLane lane, JobInput input, Taker taker)
       throws IOException {
     String folder = folderOf(lane.identity(), input);
     Consumer<String> fail =
@@ -134,7 +145,7 @@ final class JobOutputs {
   }
 
   /** A task that was accepted before level 6 knows its job only by name. */
-  private static boolean mayBeMeant(Pin job, JobInput input, Runner.Launch taker) {
+  private static boolean mayBeMeant(Pin job, JobInput input, Taker taker) {
     return input.jobId() != null
         ? input.jobId() == job.id()
         : job.acceptedAtMs() <= taker.acceptedAtMs() + SAME_REQUEST_MS;
@@ -142,14 +153,13 @@ final class JobOutputs {
 
   /** A job that was pinned for its taker is told by that pin. Any other lasts half a retention. */
   private static boolean mayHaveBeenReplaced(
-      FileLane lane, JobChain chain, JobInput input, Runner.Launch taker) {
+      FileLane lane, JobChain chain, JobInput input, Taker taker) {
     long laterMs = requireNonNullElse(chain.first().acceptedAtMs(), 0L) - taker.acceptedAtMs();
     return input.jobId() == null && laterMs > Math.max(SAME_REQUEST_MS, lane.retentionMs() / 2);
   }
 
   /** The job may have been extended or restored since the task's wait was met. */
-  private void requireEnded(JobChain chain, JobInput input, Runner.Launch taker)
-      throws FileSupply.NotYet {
+  private void requireEnded(JobChain chain, JobInput input, Taker taker) throws FileSupply.NotYet {
     if (!chain.ended()) {
       throw new FileSupply.NotYet(Outcome.Cause.TOO_EARLY.reason + input.job());
     }

@@ -10,7 +10,6 @@ import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.FileUsage;
 import dev.allot.exec.config.FileSupply;
-import dev.allot.files.Depot;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
 import dev.allot.files.SetLimits;
@@ -25,7 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's part of the store. Its methods throw {@link FileSupply.Away} while the store is. */
-public final class LaneDepot implements Depot {
+public final class LaneDepot implements InputDepot {
 
   private final WatchedStore store;
   private final Quotas quotas;
@@ -234,7 +233,8 @@ public final class LaneDepot implements Depot {
     }
   }
 
-  @Nullable String standInFor(String digest) throws IOException {
+  @Override
+  public @Nullable String standInFor(String digest) throws IOException {
     return standInFor(store, keys, digest);
   }
 
@@ -251,7 +251,8 @@ public final class LaneDepot implements Depot {
     }
   }
 
-  long sizeOfSet(String digest) throws IOException {
+  @Override
+  public long sizeOfSet(String digest) throws IOException {
     Long size = store.size(keys.set(digest));
     if (size == null) {
       throw absent("set", keys.set(digest), digest);

@@ -61,6 +61,10 @@ public interface PoolFacts {
 
   Job job(long id);
 
+  default Task task(String id) {
+    throw new ApiException(ApiError.Code.NOT_FOUND, "there is no task " + id);
+  }
+
   /** Changes with every restore of a shard. */
   default long revision() {
     View view = view();

@@ -130,33 +130,38 @@ public final class StoredOutput implements OutputCopies.Writer {
   private boolean write(EndedStream stream, FileLane lane) throws IOException {
     List<Runner.Output> pieces =
         requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList();
+    return write(stream, lane, pieces, pool.self(), mayVanish);
+  }
+
+  /** The same for a stream of that peer. {@code onlyCopy} says that the peer may vanish. */
+  boolean write(
+      EndedStream stream, FileLane lane, List<Runner.Output> pieces, String peer, boolean onlyCopy)
+      throws IOException {
     String digest = stream.digest();
     if (pieces.isEmpty() || (digest != null && !digest.equals(FileSets.digest(joined(pieces))))) {
       return false;
     }
     String task = new ObjectKeys(stream.laneId()).outputs(stream.taskId(), stream.acceptedAtMs());
-    var copy = new Copy(pieces, pool.self(), null);
+    var copy = new Copy(pieces, peer, null);
     if (digest != null && pool.isAt(7)) {
-      put(lane, task + digest, joined(pieces));
+      put(lane, task + digest, joined(pieces), onlyCopy);
       if (!stream.mayRunAgain()) {
         return true;
       }
       copy =
-          new Copy(
-              List.of(),
-              pool.self(),
-              new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE));
+          new Copy(List.of(), peer, new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE));
     }
     byte[] record = Codec.PLAIN.encode(copy);
     put(
         lane,
         task + nameOf(stream.attempt(), stream.stream()),
-        Bytes.concat(FileSets.digest(record).getBytes(UTF_8), record));
+        Bytes.concat(FileSets.digest(record).getBytes(UTF_8), record),
+        onlyCopy);
     return true;
   }
 
-  private void put(FileLane lane, String key, byte[] object) throws IOException {
-    if (mayVanish) {
+  private void put(FileLane lane, String key, byte[] object, boolean onlyCopy) throws IOException {
+    if (onlyCopy) {
       quotas.put(lane, key, object);
       return;
     }

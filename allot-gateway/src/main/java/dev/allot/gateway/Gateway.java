@@ -42,6 +42,7 @@ import dev.allot.env.Loop;
 import dev.allot.gateway.backup.BackupCalls;
 import dev.allot.gateway.backup.RestoreCalls;
 import dev.allot.gateway.backup.ResumeCalls;
+import dev.allot.gateway.call.CallNotes;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.gateway.call.WholeViews;
 import dev.allot.gateway.forecast.Forecasts;
@@ -65,6 +66,7 @@ import dev.allot.gateway.pool.StopCalls;
 import dev.allot.gateway.pool.UpgradeCalls;
 import dev.allot.gateway.pool.UsageReader;
 import dev.allot.gateway.pool.WaitsReader;
+import dev.allot.gateway.pool.WorkerCalls;
 import dev.allot.gateway.rerun.ChainRerunner;
 import dev.allot.gateway.rerun.RerunTerms;
 import dev.allot.gateway.rerun.Rerunner;
@@ -85,6 +87,7 @@ import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
 import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.record.JobRevision;
+import dev.allot.view.JoinTerms;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.List;
@@ -127,6 +130,7 @@ public final class Gateway {
   private final LaneSpreader spreader;
   private final LaneCalls lanes;
   private final TokenCalls tokens;
+  private final WorkerCalls workers;
   private final AuditStamps stamps;
   private final AuditReader auditLog;
   private final BackupCalls backups;
@@ -149,7 +153,8 @@ public final class Gateway {
     tasks = new TaskCalls(context.loop(), router, rpc);
     feed = new FeedReader(context.loop(), router, rpc, fresh);
     output = new OutputReader(whole, rpc, tasks);
-    runs = new RunCalls(rpc, tasks);
+    var notes = new CallNotes(context.self(), context.loop(), router, rpc);
+    runs = new RunCalls(rpc, tasks, notes);
     uses = new UseReader(router, rpc);
     entries = new EntryCalls(rpc, fresh, tasks, runs);
     lister = new TaskLister(context.loop(), router, rpc, fresh);
@@ -183,6 +188,7 @@ public final class Gateway {
     RevisionWatch watch = new RevisionWatch(context.loop(), whole, rpc);
     lanes = new LaneCalls(context.random(), router, rpc, fresh, editor, watch);
     tokens = new TokenCalls(context.loop(), router, fresh, editor, watch);
+    workers = new WorkerCalls(whole, peers, editor, rpc, notes);
   }
 
   public void viewChanged(View view) {
@@ -436,6 +442,21 @@ public final class Gateway {
 
   public void addToken(Token wanted, String hash, Precondition condition, Reply<Token> reply) {
     tokens.add(wanted, hash, condition, reply);
+  }
+
+  public void addJoinToken(
+      Token wanted, String hash, JoinTerms terms, Precondition condition, Reply<Token> reply) {
+    tokens.addForWorkers(wanted, hash, terms, condition, reply);
+  }
+
+  public void revokeWorker(String peer, Precondition condition, Reply<List<String>> reply) {
+    workers.revoke(peer, condition, reply);
+  }
+
+  public void drainWorker(
+      String peer, @Nullable Long withinMs, Precondition condition, Reply<Boolean> reply) {
+    condition.check(router.view().poolConfig());
+    workers.drain(peer, withinMs, stamps.next(condition), reply);
   }
 
   public void revokeToken(String name, Precondition condition, Reply<Revocation> reply) {

@@ -42,6 +42,7 @@ import dev.allot.gateway.pool.PeerReadings;
 import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.view.JoinTerms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -190,6 +191,14 @@ public interface PoolApi {
 
   /** The caller makes the secret, and gives only its hex SHA-256. */
   void addToken(Token wanted, String hash, Reply<Token> reply);
+
+  void addJoinToken(Token wanted, String hash, JoinTerms terms, Reply<Token> reply);
+
+  /** Ends the credentials of the workers that go by this name. Answers with their join tokens. */
+  void revokeWorker(String peer, Reply<List<String>> reply);
+
+  /** For a worker that joined by token. Any other peer is asked itself. */
+  void drainWorker(String peer, @Nullable Long withinMs, Reply<Boolean> reply);
 
   void revokeToken(String name, Reply<Revocation> reply);
 

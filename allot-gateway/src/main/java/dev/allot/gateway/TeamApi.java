@@ -1,5 +1,6 @@
 package dev.allot.gateway;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -50,6 +51,8 @@ import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.task.AttemptToken;
+import dev.allot.view.JoinTerms;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -75,12 +78,36 @@ public final class TeamApi implements PoolApi {
   private final Sender sender;
   private final boolean suspended;
 
+  /** Set for the token of an attempt. */
+  private final @Nullable String ownTask;
+
   /** The empty subtree is the whole pool. */
   public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender) {
     this(pool, subtree, readOnly, sender, false);
   }
 
   public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender, boolean suspended) {
+    this(pool, subtree, readOnly, sender, suspended, null);
+  }
+
+  /** What is left of a sender's rights for the token of one of its attempts. */
+  public static TeamApi ofAttempt(PoolApi senders, AttemptToken token) {
+    if (!(senders instanceof TeamApi team)) {
+      return new TeamApi(senders, token.lane(), false, Sender.ADMIN, false, token.task());
+    }
+    checkArgument(team.covers(token.lane()));
+    return new TeamApi(
+        team.pool, token.lane(), team.readOnly, team.sender, team.suspended, token.task());
+  }
+
+  private TeamApi(
+      PoolApi pool,
+      String subtree,
+      boolean readOnly,
+      Sender sender,
+      boolean suspended,
+      @Nullable String ownTask) {
+    this.ownTask = ownTask;
     this.suspended = suspended;
     this.pool = pool;
     this.subtree = subtree;
@@ -90,6 +117,10 @@ public final class TeamApi implements PoolApi {
 
   public boolean suspended() {
     return suspended;
+  }
+
+  public boolean covers(String lane) {
+    return Lane.within(lane, subtree);
   }
 
   public boolean readOnly() {
@@ -172,7 +203,9 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply) {
-    if (mayChange(reply)) {
+    if (ownTask != null && !ownTask.equals(id)) {
+      forbid(reply, "Authorization: a job's token can enter only its own task");
+    } else if (mayChange(reply)) {
       ifOwn(id, reply, _ -> pool.enter(id, request, sender, reply));
     }
   }
@@ -303,7 +336,9 @@ public final class TeamApi implements PoolApi {
       @Nullable String revision,
       @Nullable Sender caller,
       Reply<RerunProgress> reply) {
-    if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
+    if (ownTask != null) {
+      forbid(reply, "Authorization: a job's token can run no job again");
+    } else if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
       pool.rerunJob(rerun, revision, sender, reply);
     }
   }
@@ -456,7 +491,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public PoolApi onlyIf(Precondition condition) {
-    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender, suspended);
+    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender, suspended, ownTask);
   }
 
   @Override
@@ -466,6 +501,21 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void addToken(Token wanted, String hash, Reply<Token> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void addJoinToken(Token wanted, String hash, JoinTerms terms, Reply<Token> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void revokeWorker(String peer, Reply<List<String>> reply) {
+    adminOnly(reply);
+  }
+
+  @Override
+  public void drainWorker(String peer, @Nullable Long withinMs, Reply<Boolean> reply) {
     adminOnly(reply);
   }
 

@@ -6,6 +6,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
 import dev.allot.api.Token;
+import dev.allot.api.WorkerBounds;
 import dev.allot.env.Loop;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.gateway.lane.ConfigEditor;
@@ -14,6 +15,7 @@ import dev.allot.gateway.lane.RevisionWatch;
 import dev.allot.lane.LaneRules;
 import dev.allot.routing.Router;
 import dev.allot.task.TaskRules;
+import dev.allot.view.JoinTerms;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes, lists, revokes and recognises tokens. */
 public final class TokenCalls {
   private static final int MAX_TOKENS = 5_000;
+  private static final int LONGEST_BOUNDS = 2_000;
 
   private final Loop loop;
   private final Router router;
@@ -44,12 +47,40 @@ public final class TokenCalls {
   }
 
   public void add(Token wanted, String hash, Precondition condition, Reply<Token> reply) {
+    add(wanted, hash, null, condition, reply);
+  }
+
+  public void addForWorkers(
+      Token wanted, String hash, JoinTerms terms, Precondition condition, Reply<Token> reply) {
+    if (Boolean.TRUE.equals(wanted.readOnly()) || wanted.account() != null) {
+      throw ApiException.invalid("worker: a join token has neither read_only nor an account");
+    }
+    WorkerBounds bounds = terms.bounds();
+    if (bounds.slots() != null
+        && (bounds.slots() < 1 || bounds.slots() > WorkerBounds.MOST_SLOTS)) {
+      throw ApiException.invalid("worker.slots: must be from 1 to " + WorkerBounds.MOST_SLOTS);
+    }
+    if (bounds.describe().length() > LONGEST_BOUNDS
+        || bounds.devices().values().stream().anyMatch(count -> count < 1)) {
+      throw ApiException.invalid(
+          "worker: its labels and devices take at most %d characters, and each count is at least 1"
+              .formatted(LONGEST_BOUNDS));
+    }
+    add(wanted, hash, terms, condition, reply);
+  }
+
+  private void add(
+      Token wanted,
+      String hash,
+      @Nullable JoinTerms join,
+      Precondition condition,
+      Reply<Token> reply) {
     String problem = TaskRules.nameProblem("name", wanted.name());
     if (problem != null) {
       throw ApiException.invalid(problem);
     }
     boolean readOnly = Boolean.TRUE.equals(wanted.readOnly());
-    if (wanted.lane().isEmpty() && !readOnly) {
+    if (wanted.lane().isEmpty() && !readOnly && join == null) {
       throw ApiException.invalid("lane: missing; only a read-only token can be for the whole pool");
     }
     if (wanted.name().equals(Sender.ADMIN.name())) {
@@ -67,7 +98,8 @@ public final class TokenCalls {
             readOnly,
             wanted.expiresAtMs(),
             wanted.account(),
-            true);
+            true,
+            join);
     editor.change(
         condition.guard(ConfigEditor.Edit.of(poolConfig -> withToken(poolConfig, token))),
         reply.mapping(_ -> describe(token)));
@@ -86,6 +118,10 @@ public final class TokenCalls {
   }
 
   private static Revision withToken(PoolConfig poolConfig, PoolConfig.TeamToken token) {
+    if (token.join() != null && poolConfig.level() < JoinTerms.FROM_LEVEL) {
+      throw ApiException.invalid(
+          "worker: a join token can be made only when every peer is upgraded, and `allot upgrade finish` has been run");
+    }
     if (!token.lane().isEmpty() && poolConfig.lanes().open(token.lane()) == null) {
       throw ApiException.invalid("lane: there is no lane '" + token.lane() + "'");
     }
@@ -185,6 +221,7 @@ public final class TokenCalls {
         null,
         token.readOnly() ? true : null,
         token.expiresAtMs(),
-        token.account());
+        token.account(),
+        token.join() == null ? null : token.join().bounds());
   }
 }

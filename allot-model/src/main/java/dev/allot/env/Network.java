@@ -38,7 +38,16 @@ public interface Network {
 
   /** The protocol's side of the network. */
   interface Listener {
+    /** From a holder of the pool key. */
     void receive(Envelope envelope);
+
+    /** From a worker that joined by token, which may say anything. */
+    default void receive(Envelope envelope, Credential sender) {}
+
+    /** Whether the holder of that credential may go by this id now. */
+    default boolean admits(Credential holder, PeerId id) {
+      return false;
+    }
 
     /**
      * The machine refused a connection, so no process listens at the address. A link that breaks is

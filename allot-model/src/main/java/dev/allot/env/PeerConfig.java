@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownUrl what others should list if they have the same url, unless its address will do
  * @param devices the names of its devices, by kind
+ * @param credential null if it has the pool key
  */
 public record PeerConfig(
     Address listen,
@@ -24,7 +25,8 @@ public record PeerConfig(
     NodeId node,
     boolean workerOnly,
     Release release,
-    @Nullable String ownUrl) {
+    @Nullable String ownUrl,
+    @Nullable Credential credential) {
 
   /** Only a simulated peer runs another release than this build's. */
   public PeerConfig(
@@ -39,7 +41,19 @@ public record PeerConfig(
       NodeId node,
       boolean workerOnly) {
     this(
-        listen, join, slots, labels, zone, host, url, devices, node, workerOnly, Release.OWN, null);
+        listen,
+        join,
+        slots,
+        labels,
+        zone,
+        host,
+        url,
+        devices,
+        node,
+        workerOnly,
+        Release.OWN,
+        null,
+        null);
   }
 
   /** A peer whose machine goes by the name in its address, as does its node id. */

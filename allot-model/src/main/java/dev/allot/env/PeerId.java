@@ -25,6 +25,16 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
     return new PeerId(high | ((place ^ scramble(high)) & PLACE_MASK));
   }
 
+  /** The same life of a worker with a {@link Credential}. No other peer has a negative id. */
+  public PeerId asJoinedByToken() {
+    long high = (bits & ~PLACE_MASK) | Long.MIN_VALUE;
+    return new PeerId(high | ((place() ^ scramble(high)) & PLACE_MASK));
+  }
+
+  public boolean joinedByToken() {
+    return bits < 0;
+  }
+
   /**
    * True for two lives of one peer, for peers that began at one address, and by chance for one
    * other pair in eight million.

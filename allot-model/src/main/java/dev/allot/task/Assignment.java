@@ -36,6 +36,26 @@ public record Assignment(
     boolean preemptible,
     @Since(6) @Nullable Integer attemptsSkipped,
     @Since(7) @Nullable TrackRecord trackRecord) {
+  public Assignment withSpec(TaskSpec other) {
+    return new Assignment(
+        task,
+        claim,
+        attempt,
+        other,
+        acceptedAtMs,
+        team,
+        slots,
+        allowanceMs,
+        standing,
+        urgency,
+        offer,
+        warned,
+        jobId,
+        preemptible,
+        attemptsSkipped,
+        trackRecord);
+  }
+
   public int skipped() {
     return requireNonNullElse(attemptsSkipped, 0);
   }

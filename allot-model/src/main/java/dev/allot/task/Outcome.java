@@ -143,6 +143,32 @@ public record Outcome(
     return with(kind, reason, out, err, steps, before);
   }
 
+  public Outcome meteredAtMost(long mostMs) {
+    return meteredMs <= mostMs
+        ? this
+        : new Outcome(
+            task,
+            claim,
+            kind,
+            exitCode,
+            output,
+            reason,
+            startedAtMs,
+            finishedAtMs,
+            mostMs,
+            errors,
+            suspendedMs,
+            cpuMs,
+            peakMemoryMb,
+            slowing,
+            obstacle,
+            files,
+            longOutput,
+            longErrors,
+            steps,
+            prelude);
+  }
+
   public Outcome withSteps(@Nullable List<Step> ran) {
     return ran == null ? this : with(kind, reason, longOutput, longErrors, ran, prelude);
   }

@@ -45,7 +45,25 @@ public sealed interface OwnerMessage extends Message {
       int lender,
       long startedAtMs,
       Preemption preemption,
-      @Since(7) @Nullable Long timeLimitVersion) {}
+      @Since(7) @Nullable Long timeLimitVersion) {
+    public Progress usedAtMost(long mostMs) {
+      return usedMs <= mostMs
+          ? this
+          : new Progress(
+              task,
+              claim,
+              mostMs,
+              speed,
+              pace,
+              suspended,
+              spent,
+              inTheWay,
+              lender,
+              startedAtMs,
+              preemption,
+              timeLimitVersion);
+    }
+  }
 
   /**
    * A worker's word to its home.

@@ -3,12 +3,15 @@ package dev.allot.task;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Since;
+import dev.allot.env.Credential;
+import dev.allot.lane.Lane;
 import dev.allot.spec.Hosts;
 import dev.allot.spec.Resources;
 import dev.allot.spec.TaskSpec;
 import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param devices how many it needs of each kind
  * @param account the Unix account that its token or its lane names
  * @param exclusive it takes all the slots of its peer, of which {@code slots} is then the least
+ * @param fence the deepest lane above it to which some join token binds its workers, or null
  */
 public record Shape(
     int slots,
@@ -30,9 +34,13 @@ public record Shape(
     boolean exclusive,
     boolean usesFileStore,
     boolean usesImage,
-    @Since(7) @Nullable Hosts hosts) {
+    @Since(7) @Nullable Hosts hosts,
+    @Since(7) @Nullable String fence) {
+  /** The fence of a shape that stands for tasks of several lanes. */
+  public static final String ANY_LANE = "";
+
   public static final Shape PLAIN =
-      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false, null);
+      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false, null, null);
 
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
@@ -52,7 +60,7 @@ public record Shape(
       boolean neverSlowed,
       Map<String, Integer> devices,
       @Nullable String account) {
-    this(slots, labels, memoryMb, neverSlowed, devices, account, false, false, false, null);
+    this(slots, labels, memoryMb, neverSlowed, devices, account, false, false, false, null, null);
   }
 
   public static Shape of(TaskSpec task) {
@@ -67,7 +75,8 @@ public record Shape(
         asked.takesWholePeer(),
         task.process().needsFileStore(),
         task.process().image() != null,
-        asked.hosts());
+        asked.hosts(),
+        null);
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */
@@ -86,7 +95,25 @@ public record Shape(
         exclusive,
         usesFileStore,
         usesImage,
-        hosts);
+        hosts,
+        fence);
+  }
+
+  public Shape within(@Nullable String lane) {
+    return Objects.equals(lane, fence)
+        ? this
+        : new Shape(
+            slots,
+            labels,
+            memoryMb,
+            neverSlowed,
+            devices,
+            account,
+            exclusive,
+            usesFileStore,
+            usesImage,
+            hosts,
+            lane);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -120,10 +147,17 @@ public record Shape(
         && peer.memoryMb() >= memoryMb
         && (labels.isEmpty() || peer.labels().containsAll(labels))
         && findsDevicesIn(peer.devices())
+        && isInReachOf(peer.credential())
         && (hosts == null || hosts.allow(peer.host()))
         && !(usesFileStore && peer.lacksFileStore())
         && !(usesImage && peer.lacksImages())
         && (account == null || !peer.refusedAccounts().contains(account));
+  }
+
+  private boolean isInReachOf(@Nullable Credential worker) {
+    return worker == null
+        || worker.lane().isEmpty()
+        || (fence != null && (fence.equals(ANY_LANE) || Lane.within(fence, worker.lane())));
   }
 
   public boolean findsDevicesIn(Map<String, Integer> counts) {
@@ -161,7 +195,17 @@ public record Shape(
 
   public Shape withoutFileStore() {
     return new Shape(
-        slots, labels, memoryMb, neverSlowed, devices, account, exclusive, false, usesImage, hosts);
+        slots,
+        labels,
+        memoryMb,
+        neverSlowed,
+        devices,
+        account,
+        exclusive,
+        false,
+        usesImage,
+        hosts,
+        fence);
   }
 
   public Shape withoutImage() {
@@ -175,6 +219,7 @@ public record Shape(
         exclusive,
         usesFileStore,
         false,
-        hosts);
+        hosts,
+        fence);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.Since;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
+import dev.allot.env.Credential;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownUrl where it serves clients under no shared name, if its address does not tell that
  * @param diedAtMs when the pool last lost an earlier life of this peer, only for people to read
  * @param relief null unless it is a stable peer that has been slow, and lacks some duties for that
+ * @param credential null if it has the pool key
  */
 public record Member(
     PeerId id,
@@ -60,7 +62,8 @@ public record Member(
     PlannedStop plannedStop,
     @Since(6) @Nullable String ownUrl,
     @Since(7) @Nullable Long diedAtMs,
-    @Since(7) @Nullable Relief relief) {
+    @Since(7) @Nullable Relief relief,
+    @Since(7) @Nullable Credential credential) {
 
   /**
    * Stands among the refused accounts of a peer that cannot reach the file store. No account has
@@ -126,6 +129,7 @@ public record Member(
         Probation.NONE,
         Release.OWN,
         PlannedStop.none(0),
+        null,
         null,
         null,
         null);
@@ -275,7 +279,8 @@ public record Member(
         plannedStop,
         ownUrl,
         deathMs,
-        standing);
+        standing,
+        credential);
   }
 
   public Member asStopping() {
@@ -354,7 +359,8 @@ public record Member(
         stop,
         own,
         diedAtMs,
-        relief);
+        relief,
+        credential);
   }
 
   /**

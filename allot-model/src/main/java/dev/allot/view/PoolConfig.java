@@ -8,10 +8,12 @@ import dev.allot.api.Setback;
 import dev.allot.api.Since;
 import dev.allot.api.Times;
 import dev.allot.env.Release;
+import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Mint;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,7 +72,12 @@ public record PoolConfig(
       boolean readOnly,
       @Nullable Long expiresAtMs,
       @Nullable String account,
-      boolean sinceFormat4) {
+      boolean sinceFormat4,
+      @Since(7) @Nullable JoinTerms join) {
+    public TeamToken joining(JoinTerms terms) {
+      return new TeamToken(name, lane, hash, readOnly, expiresAtMs, account, sinceFormat4, terms);
+    }
+
     public boolean expiredAt(long wallMs) {
       return expiresAtMs != null && wallMs >= expiresAtMs;
     }
@@ -220,8 +227,25 @@ public record PoolConfig(
     return mint.mintedMs().size();
   }
 
+  /** A join token opens no call of the API, so it is not found. */
   public @Nullable TeamToken token(String hash) {
-    return tokens.stream().filter(token -> token.hash().equals(hash)).findFirst().orElse(null);
+    return tokens.stream()
+        .filter(token -> token.hash().equals(hash) && token.join() == null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public List<TeamToken> joinTokens() {
+    return tokens.stream().filter(token -> token.join() != null).toList();
+  }
+
+  /** For {@code Shape.fence}: the deepest lane of a join token that holds this one, if any. */
+  public static @Nullable String fenceOf(String lane, List<TeamToken> joinTokens) {
+    return joinTokens.stream()
+        .map(TeamToken::lane)
+        .filter(fence -> !fence.isEmpty() && Lane.within(lane, fence))
+        .max(Comparator.comparingInt(String::length))
+        .orElse(null);
   }
 
   public boolean cordons(Member peer) {

@@ -22,6 +22,7 @@ final class Departure {
   private boolean draining;
 
   private volatile boolean restarting;
+  private volatile @Nullable String expelledFor;
 
   Departure(Peer peer, NettyLoop loop, Duration grace, Log log) {
     this.peer = peer;
@@ -75,6 +76,21 @@ final class Departure {
           restarting = exit == Peer.Exit.RESTARTING;
           over.complete(exit == Peer.Exit.DRAINED || !draining);
         });
+  }
+
+  /** The pool has revoked this worker, so its tasks end at once. */
+  void expel(String cause) {
+    expelledFor = cause;
+    within(Duration.ZERO);
+  }
+
+  /** So that no supervisor starts it again. */
+  void requireWelcome() throws MisconfiguredException {
+    String cause = expelledFor;
+    if (cause != null) {
+      throw new MisconfiguredException(
+          cause + "; to join anew, start it with another --join-token");
+    }
   }
 
   boolean restarting() {

@@ -1,5 +1,7 @@
 package dev.allot.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.env.Environment;
 import dev.allot.env.Notifier;
 import dev.allot.env.PeerConfig;
@@ -7,30 +9,17 @@ import dev.allot.env.Runner;
 import dev.allot.exec.ProcessRunner;
 import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.isolation.Gpus;
-import dev.allot.filestore.NoFileStore;
-import dev.allot.filestore.PeerFiles;
 import dev.allot.log.Log;
-import dev.allot.node.api.ExecRoutes;
-import dev.allot.node.api.FileRoutes;
-import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Metrics;
-import dev.allot.node.api.Routes;
-import dev.allot.node.api.StoredSecrets;
 import dev.allot.node.disk.DataFolder;
 import dev.allot.node.disk.FolderWatch;
 import dev.allot.node.disk.RocksStore;
 import dev.allot.node.disk.StateFiles;
-import dev.allot.node.http.HttpServer;
-import dev.allot.node.http.PoolCalls;
-import dev.allot.node.http.Route;
-import dev.allot.node.http.Tokens;
 import dev.allot.node.log.LogWriter;
 import dev.allot.node.log.ProcessTrace;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;
-import dev.allot.node.page.Page;
 import dev.allot.node.stream.ExecSession;
-import dev.allot.node.tls.HttpsCertificates;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
@@ -39,7 +28,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -83,6 +71,7 @@ public final class Node implements AutoCloseable {
     try (var node = new Node(config, faults, log, crash)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> node.onSignal(config, closed)));
       node.departure.await();
+      node.departure.requireWelcome();
       restarting = node.departure.restarting();
     } finally {
       STANDARD_ERROR.flush();
@@ -124,20 +113,27 @@ public final class Node implements AutoCloseable {
       NodeConfig config, UnaryOperator<Environment> faults, Consumer<Throwable> crash)
       throws IOException {
     config.checkAddresses();
-    KeyFile keys = own(new KeyFile(config.key(), log));
     String machine = machineName();
-    var endpoint = HttpEndpoint.of(config, machine);
+    NodeConfig.Joining joining = config.joining();
+    Front keyHolder =
+        joining == null
+            ? new KeyHolder(own(new KeyFile(config.key(), log)), HttpEndpoint.of(config, machine))
+            : null;
     DataFolder data = own(DataFolder.open(config.data(), log));
     own(new FolderWatch(data, crash));
     config.checkHiddenPaths();
-    PeerConfig peerConfig = config.peerConfig(machine, endpoint);
+    Front front =
+        keyHolder != null
+            ? keyHolder
+            : TokenWorker.join(config, requireNonNull(joining), this::own, log);
+    PeerConfig peerConfig = front.peerConfig(config, machine);
     NettyLoop loop = own(new NettyLoop(crash));
     var network =
         own(
             new TlsNetwork(
                 loop,
                 Wire.CODEC,
-                new PeerTls(() -> keys.key().identities()),
+                new PeerTls(front.keyring()),
                 config.listen(),
                 peerConfig.listen(),
                 log));
@@ -160,13 +156,14 @@ public final class Node implements AutoCloseable {
     store.prepare();
 
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    var secrets = new StoredSecrets(keys::sealingKeys);
+
     Notifier notifier =
         config.notifyProgram() == null
             ? null
             : new NotifyProgram(config.notifyProgram(), loop, log);
     var world =
-        new Environment(loop, network, store, state, runner, random, trace, secrets, notifier);
+        new Environment(
+            loop, network, store, state, runner, random, trace, front.sealer(), notifier);
     network.streams().serveWith(channel -> ExecSession.serve(channel, runner::enter));
     network.listen();
     Peer peer =
@@ -175,66 +172,29 @@ public final class Node implements AutoCloseable {
             .join();
     var snapshot = new PeerSnapshot(peer, state, log);
     var taskUserCheck = new TaskUserCheck(config.taskUsers().subtrees(), log);
-    var wrapper = new KeyWrapper(secrets, peer, snapshot);
     Runnable endOfTurn =
         () -> {
           snapshot.refresh();
-          wrapper.readView();
           taskUserCheck.viewIs(peer.view());
         };
     loop.execute(() -> loop.closeEveryTurnWith(endOfTurn));
-    loop.execute(() -> loop.everyMs(KeyWrapper.PERIOD_MS, wrapper::tick));
     loop.execute(() -> HeapTrimmer.start(loop));
     var leaving = new Departure(peer, loop, config.grace(), log);
-
-    Metrics metrics = metricsOf(network);
-    var pool = new PoolCalls(loop, peer.api());
-    PeerFiles files = null;
-    if (config.files() != null) {
-      files =
-          own(
-              new PeerFiles(
-                  config.files(),
-                  config.execConfig().folder().resolve("files"),
-                  config.workerOnly(),
-                  new OwnPoolFacts(snapshot, pool, peer, loop),
-                  log));
-    }
-    runner.useFileStore(files == null ? new NoFileStore() : files);
-    List<Route> routes =
-        new ArrayList<>(
-            Routes.all(
-                metrics,
-                snapshot::ready,
-                snapshot::ownerHint,
-                limit -> leaving.drain(limit, config.grace()),
-                () -> wrapper.onceWrapped(keys.key().ids()),
-                keys::operatorTokens,
-                secrets,
-                new FileRoutes(files),
-                new ImageTags(config.images().registries()),
-                new ExecRoutes(network.streams()::dial)));
-    routes.addAll(Page.routes());
-
-    var tokens =
-        new Tokens(
-            pool,
-            keys::operatorTokens,
-            snapshot::adminTokenHash,
-            snapshot::isTeamToken,
-            peer::cutOff);
-    HttpServer http = own(new HttpServer(routes, tokens, snapshot::slow, metrics, log));
-    var tls =
-        endpoint.secure()
-            ? HttpsCertificates.serving(() -> keys.key().identity(), endpoint.hosts())
-            : null;
-    String url = http.listen(config.http(), tls);
-    keys.follow();
-    log.say("listening for peers on " + config.listen() + " and for clients on " + url);
+    front.serve(
+        new Front.Started(
+            config,
+            loop,
+            network,
+            runner,
+            peer,
+            snapshot,
+            leaving,
+            metricsOf(network),
+            this::own,
+            log));
     if (peerConfig.slots() > 0) {
       runner.prepare();
     }
-    RouteWarmUp.inBackground(routes, log);
     return leaving;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.InetAddresses;
 import dev.allot.env.Address;
+import dev.allot.env.Credential;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.Release;
@@ -17,6 +18,7 @@ import dev.allot.exec.isolation.HidingRules;
 import dev.allot.filestore.FolderStore;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.node.disk.NodeIdFile;
+import dev.allot.node.tls.WorkerGrant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,11 +30,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an operator says about a peer process.
  *
- * @param key the pool key's file
+ * @param key the pool key's file, or the join token's if there is a {@code joining}
  * @param data the folder that holds everything the peer keeps
  * @param nodeName what the node id is made from, if the operator has given it
  * @param nodeIdFile what it is made from otherwise
  * @param advertise the address that other peers dial, if it is not {@code listen}
+ * @param http a worker that joins by token serves nothing if its port is 0
  * @param httpNames further names and addresses by which clients reach {@code http}
  * @param devices the names of its devices, by kind
  * @param grace how long running tasks get to finish after SIGTERM
@@ -68,7 +71,14 @@ public record NodeConfig(
     @Nullable Path recordRuns,
     PeerFiles.@Nullable Config files,
     PeerImages.Config images,
-    @Nullable Path notifyProgram) {
+    @Nullable Path notifyProgram,
+    @Nullable Joining joining) {
+  /**
+   * What only a worker has that joins by token.
+   *
+   * @param ca the pool's certificate, by which it knows to whom it may show the token
+   */
+  public record Joining(Path ca, @Nullable Long cacheBytes) {}
 
   void checkAddresses() throws MisconfiguredException {
     if (isWildcard(advertised())) {
@@ -118,6 +128,22 @@ public record NodeConfig(
 
   /** The data folder must exist. */
   PeerConfig peerConfig(String host, HttpEndpoint endpoint) throws IOException {
+    return peerConfig(host, endpoint.url(), endpoint.ownUrl(), null);
+  }
+
+  /** It lists no URL, so that no client sends it a token. */
+  PeerConfig peerConfig(String host, WorkerGrant grant) throws IOException {
+    PeerConfig config = peerConfig(host, "", null, grant.credential());
+    String excess = grant.bounds().excess(slots, labels, config.deviceCounts());
+    if (excess != null) {
+      throw new MisconfiguredException("the pool refuses this worker, as " + excess);
+    }
+    return config;
+  }
+
+  private PeerConfig peerConfig(
+      String host, String url, @Nullable String ownUrl, @Nullable Credential credential)
+      throws IOException {
     NodeId node = nodeName == null ? new NodeIdFile(nodeIdFile).idOf(data) : NodeId.named(nodeName);
     return new PeerConfig(
         advertised(),
@@ -126,11 +152,12 @@ public record NodeConfig(
         labels,
         zone,
         host,
-        endpoint.url(),
+        url,
         devices,
         node,
         workerOnly,
         Release.OWN,
-        endpoint.ownUrl());
+        ownUrl,
+        credential);
   }
 }

@@ -3,6 +3,7 @@ package dev.allot.node;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.Reply;
+import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.exec.config.FileSupply;
@@ -45,6 +46,19 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
     return latestView().poolConfig().heldBackups();
   }
 
+  /** Runs it on the loop, once the view is no older than this call. */
+  void onLatestView(Runnable action) {
+    var _ =
+        this.<Boolean>await(
+            (api, reply) ->
+                api.lanes(
+                    reply.mapping(
+                        _ -> {
+                          action.run();
+                          return true;
+                        })));
+  }
+
   private View latestView() throws FileSupply.Away {
     // Reading the lanes brings the view up to date.
     return this.<Optional<View>>await(
@@ -80,6 +94,11 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
   @Override
   public List<Job> jobs(String lane, String job) {
     return await((api, reply) -> api.jobs(lane, job, reply));
+  }
+
+  @Override
+  public Task task(String id) {
+    return await((api, reply) -> api.task(id, 0, reply));
   }
 
   @Override

@@ -75,6 +75,7 @@ class HttpEndpointTest {
         null,
         null,
         PeerImages.Config.DEFAULT,
+        null,
         null);
   }
 

@@ -87,6 +87,7 @@ class NodeTest {
         null,
         null,
         PeerImages.Config.DEFAULT,
+        null,
         null);
   }
 

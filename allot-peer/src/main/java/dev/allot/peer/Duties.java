@@ -33,6 +33,7 @@ import dev.allot.worker.HostAccounts;
 import dev.allot.worker.Worker;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Duties {
   final Worker worker;
   final Dispatcher dispatcher;
   final GatewayKeeper keeper;
+  Consumer<@Nullable Long> onDrainAsked = _ -> {};
 
   private final Membership membership;
 
@@ -202,6 +204,10 @@ final class Duties {
       case CallMessage.ReadUse call -> {
         var used = new Response.UseRead(worker.controls().useOf(call.task(), call.attempt()));
         router.send(from, new CallMessage.Answer(call.id(), used));
+      }
+      case CallMessage.Drain call -> {
+        answerForRun(from, call.id(), null);
+        onDrainAsked.accept(call.withinMs());
       }
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));

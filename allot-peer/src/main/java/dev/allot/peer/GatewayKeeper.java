@@ -5,6 +5,7 @@ import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Scope;
 import dev.allot.gateway.Gateway;
+import dev.allot.gateway.call.CallNotes;
 import dev.allot.gateway.job.JobErrands;
 import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.membership.Membership;
@@ -59,7 +60,7 @@ final class GatewayKeeper {
     Scope lasting = new Scope(context.loop(), this::guarded);
     rpc = new RpcClient(lasting, router, membership::inTouch);
     errands = new JobErrands(router, rpc);
-    notes = new CallNotes(lasting, router, rpc);
+    notes = new CallNotes(context.self(), lasting, router, rpc);
     scope = new Scope(context.loop(), this::guarded);
     gateway = new Gateway(context.on(scope), router, rpc, membership, ownShards, stamps);
   }

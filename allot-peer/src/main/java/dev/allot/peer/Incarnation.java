@@ -48,6 +48,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
   final AuditStamps stamps;
 
   final PeerConfig config;
+  final WorkerGate gate;
+  Consumer<@Nullable Long> onDrainAsked = _ -> {};
   private final Runner runner;
   private final Orphans orphans;
   private final Loop processLoop;
@@ -74,12 +76,13 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     processLoop = world.loop();
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope, this::synced);
-    PeerId id = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
+    PeerId drawn = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
+    PeerId id = config.credential() == null ? drawn : drawn.asJoinedByToken();
     context =
         new Context(
             id,
             scope,
-            world.network(),
+            new WorkerOutlet(world.network(), this::view, world.sealer()),
             disk,
             disk,
             world.random(),
@@ -87,11 +90,20 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
             this::pool,
             world.sealer(),
             world.notifier());
+    gate = new WorkerGate(context, this::view, config.credential());
     clock = new PoolClock(context);
     stamps = new AuditStamps(id, clock);
     membership = new ViewKeeper(context.on(clock), config, runner.memoryMb(), this);
     replication =
         config.workerOnly() ? new NoReplicas() : new ReplicaManager(context, membership, this);
+  }
+
+  long dateMs() {
+    return clock.wallMs();
+  }
+
+  @Nullable View view() {
+    return duties == null ? null : duties.router.view();
   }
 
   private void synced(long tookMs) {
@@ -151,6 +163,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
       duties =
           new Duties(
               context, clock, runner, membership, view, config, replies, stamps, processLoop);
+      duties.onDrainAsked = withinMs -> onDrainAsked.accept(withinMs);
       duties.worker.inherit(orphans);
     }
     wasAdmitted = true;

@@ -1,8 +1,11 @@
 package dev.allot.peer;
 
+import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
+import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
+import dev.allot.env.Message;
 import dev.allot.env.Network;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -31,6 +34,7 @@ public final class Peer implements Network.Listener {
   private boolean draining;
   private @Nullable IdleWatch idleWatch;
   private Consumer<Exit> onExit = _ -> {};
+  private Consumer<@Nullable Long> onDrainAsked = _ -> {};
   private boolean over;
   private boolean wasMember;
 
@@ -65,6 +69,12 @@ public final class Peer implements Network.Listener {
     onExit = then;
   }
 
+  /** Says what to do when the pool passes on an operator's drain, with its time limit if any. */
+  public void onDrainAsked(Consumer<@Nullable Long> then) {
+    onDrainAsked = then;
+    present.onDrainAsked = then;
+  }
+
   public void start() {
     present.membership.start(null, false, false);
     world.loop().everyMs(DISK_TEST_MS, this::testDisk);
@@ -94,13 +104,17 @@ public final class Peer implements Network.Listener {
     }
   }
 
+  /** The pool's date, as far as this peer knows it. */
+  public long dateMs() {
+    return present.dateMs();
+  }
+
   public PeerId id() {
     return present.context.self();
   }
 
   public @Nullable View view() {
-    Duties duties = present.duties();
-    return duties == null ? null : duties.router.view();
+    return present.view();
   }
 
   /** Whether it is a member, and in touch with the rest. */
@@ -214,6 +228,22 @@ public final class Peer implements Network.Listener {
   }
 
   @Override
+  public void receive(Envelope envelope, Credential sender) {
+    Message believed =
+        WellFormed.is(envelope)
+            ? present.gate.check(sender, envelope.from(), envelope.body())
+            : null;
+    if (believed != null) {
+      present.receive(new Envelope(envelope.from(), envelope.to(), believed, envelope.pool()));
+    }
+  }
+
+  @Override
+  public boolean admits(Credential holder, PeerId id) {
+    return present.gate.admits(holder, id);
+  }
+
+  @Override
   public void refused(Address address) {
     present.refused(address);
   }
@@ -240,6 +270,7 @@ public final class Peer implements Network.Listener {
     wasMember |= present.wasAdmitted;
     boolean steppedDown = present.membership.steppingDown();
     present = new Incarnation(config, world, orphans, plannedStop::viewChanged, this::ended);
+    present.onDrainAsked = onDrainAsked;
     present.membership.start(member, steppedDown, wasMember);
     if (draining) {
       prepareToLeave(present);

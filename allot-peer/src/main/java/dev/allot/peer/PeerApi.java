@@ -52,6 +52,7 @@ import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.audit.AuditFilter;
 import dev.allot.view.AuditStamp;
+import dev.allot.view.JoinTerms;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -412,6 +413,21 @@ final class PeerApi implements PoolApi {
   @Override
   public void addToken(Token wanted, String hash, Reply<Token> reply) {
     serve(reply, (gateway, once) -> gateway.addToken(wanted, hash, condition, once));
+  }
+
+  @Override
+  public void addJoinToken(Token wanted, String hash, JoinTerms terms, Reply<Token> reply) {
+    serve(reply, (gateway, once) -> gateway.addJoinToken(wanted, hash, terms, condition, once));
+  }
+
+  @Override
+  public void revokeWorker(String peer, Reply<List<String>> reply) {
+    serve(reply, (gateway, once) -> gateway.revokeWorker(peer, condition, once));
+  }
+
+  @Override
+  public void drainWorker(String peer, @Nullable Long withinMs, Reply<Boolean> reply) {
+    serve(reply, (gateway, once) -> gateway.drainWorker(peer, withinMs, condition, once));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.allot.env.Loop;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
 import dev.allot.task.Assignment;
+import dev.allot.task.AttemptToken;
 import dev.allot.task.Outcome;
 import dev.allot.task.Outcome.Cause;
 import dev.allot.task.Standing;
@@ -130,7 +131,7 @@ final class TaskRun {
             new TaskId(shard, assignment.task()).toString(),
             assignment.acceptedAtMs(),
             assignment.attempt(),
-            assignment.spec().withVariables(sealer::open),
+            AttemptToken.opened(shard, assignment, sealer),
             assignment.slots(),
             devices,
             (int) assignment.team().identity(),

@@ -82,7 +82,7 @@ public final class ShardMetrics {
     Map<Shape, Long> unlimited = new LinkedHashMap<>();
     for (LaneQueues.OfShape group : part.waiting().shapes()) {
       long parked = part.waiting().parked().startableTasks(group.shape());
-      unlimited.merge(group.shape().inLaneOf(part.team().account()), parked, Long::sum);
+      unlimited.merge(part.inThisLane(group.shape()), parked, Long::sum);
     }
     Map<String, Integer> runningByJob = new LinkedHashMap<>();
     List<LaneDemand.Ready> ready = new ArrayList<>();

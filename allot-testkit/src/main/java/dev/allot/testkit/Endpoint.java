@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
+import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
 import dev.allot.env.PacketLoss;
@@ -81,7 +82,7 @@ final class Endpoint implements Network {
     for (int copies = fabric.copies(); copies > 0; copies--) {
       long delay =
           link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body(), link.far.machine);
-      world.schedule(delay, new Delivery(link.far.machine, arriving));
+      world.schedule(delay, new Delivery(link.far.machine, arriving, machine.credential()));
     }
   }
 
@@ -230,8 +231,10 @@ final class Endpoint implements Network {
   private static final class Delivery extends Event implements Runnable {
     private final Machine to;
     private final Envelope envelope;
+    private final @Nullable Credential sender;
 
-    Delivery(Machine to, Envelope envelope) {
+    Delivery(Machine to, Envelope envelope, @Nullable Credential sender) {
+      this.sender = sender;
       this.to = to;
       this.envelope = envelope;
     }
@@ -243,7 +246,12 @@ final class Endpoint implements Network {
 
     @Override
     public void run() {
-      requireNonNull(requireNonNull(to.endpoint()).listener).receive(envelope);
+      Listener listener = requireNonNull(requireNonNull(to.endpoint()).listener);
+      if (sender == null) {
+        listener.receive(envelope);
+      } else {
+        listener.receive(envelope, sender);
+      }
     }
   }
 }

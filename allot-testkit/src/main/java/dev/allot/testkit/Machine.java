@@ -3,6 +3,7 @@ package dev.allot.testkit;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.env.Address;
+import dev.allot.env.Credential;
 import dev.allot.env.Environment;
 import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
@@ -28,6 +29,7 @@ public final class Machine {
   private @Nullable Endpoint endpoint;
   private int stallings;
   private @Nullable SimulatedRunner runner;
+  private @Nullable Credential credential;
   private boolean poweredOff;
   private @Nullable Function<Loop, Notifier> notifier;
   private long wallOffsetMicros;
@@ -80,6 +82,16 @@ public final class Machine {
 
   public Traffic traffic() {
     return traffic;
+  }
+
+  /** Null if it has the pool key. */
+  public @Nullable Credential credential() {
+    return credential;
+  }
+
+  /** What its handshakes prove from now on. */
+  public void setCredential(Credential own) {
+    credential = own;
   }
 
   /** Starts a process on what the disk holds. The program is built in a turn of its loop. */

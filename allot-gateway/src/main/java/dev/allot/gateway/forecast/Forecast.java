@@ -14,6 +14,7 @@ import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.queue.QueueWork;
 import dev.allot.task.Shape;
 import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -219,7 +220,13 @@ final class Forecast {
 
   private Batch.Room room(QueueKey key) {
     Batch.Room room =
-        rooms.computeIfAbsent(key.shape().inLaneOf(tree.accountOf(key.lane())), this::measure);
+        rooms.computeIfAbsent(
+            key.shape()
+                .inLaneOf(tree.accountOf(key.lane()))
+                .within(
+                    PoolConfig.fenceOf(
+                        tree.get(key.lane()).path(), view.poolConfig().joinTokens())),
+            this::measure);
     double most = key.maxRunning() == 0 ? NEVER_MS : (double) key.maxRunning() * room.width();
     boolean paused = view.poolConfig().pauses(key.lane());
     return new Batch.Room(

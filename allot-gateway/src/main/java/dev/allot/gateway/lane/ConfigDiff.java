@@ -1,8 +1,10 @@
 package dev.allot.gateway.lane;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Lanes;
@@ -89,9 +91,28 @@ public final class ConfigDiff {
   }
 
   private void tokens() {
+    Map<String, PoolConfig.TeamToken> earlier =
+        Maps.uniqueIndex(before.tokens(), PoolConfig.TeamToken::name);
+    List<PoolConfig.TeamToken> amended = new ArrayList<>();
+    for (PoolConfig.TeamToken token : after.joinTokens()) {
+      PoolConfig.TeamToken was = earlier.get(token.name());
+      if (was != null && was.join() != null && was.hash().equals(token.hash())) {
+        amended.addAll(List.of(was, token));
+        onlyIn(requireNonNull(token.join()).revoked(), was.join().revoked())
+            .forEach(
+                disk ->
+                    add(
+                        AuditAction.WORKER_REVOKE,
+                        "",
+                        "disk " + Member.diskName(disk),
+                        "joined by " + token.name()));
+      }
+    }
     onlyIn(before.tokens(), after.tokens())
+        .filter(token -> !amended.contains(token))
         .forEach(token -> add(AuditAction.TOKEN_REVOKE, token.lane(), token.name(), ""));
     onlyIn(after.tokens(), before.tokens())
+        .filter(token -> !amended.contains(token))
         .forEach(
             token -> add(AuditAction.TOKEN_CREATE, token.lane(), token.name(), describe(token)));
   }
@@ -101,6 +122,7 @@ public final class ConfigDiff {
         .skipNulls()
         .join(
             token.readOnly() ? "read-only" : null,
+            token.join() == null ? null : token.join().bounds().describe(),
             token.account() == null ? null : "account " + token.account(),
             token.expiresAtMs() == null
                 ? null

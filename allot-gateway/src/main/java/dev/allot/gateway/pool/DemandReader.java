@@ -161,6 +161,7 @@ public final class DemandReader {
         shape.exclusive(),
         false,
         false,
-        null);
+        null,
+        Shape.ANY_LANE);
   }
 }

@@ -100,7 +100,7 @@ public final class PeerCalls {
     return disk;
   }
 
-  private List<Member> find(View view, String name) {
+  List<Member> find(View view, String name) {
     Set<String> ids =
         PeerNames.peersOf(name, listOf(view).peers()).stream()
             .map(Peers.Peer::id)

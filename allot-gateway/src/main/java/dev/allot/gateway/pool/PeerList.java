@@ -86,7 +86,8 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         peer.disk(),
         peer.workerOnly(),
         peer.restartedAtMs(),
-        peer.memoryMb());
+        peer.memoryMb(),
+        peer.joinToken());
   }
 
   /** However long ago they went. */
@@ -185,6 +186,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
         Member.diskName(peer.disk()),
         peer.workerOnly(),
         peer.plannedStop().backAtMs(),
-        peer.memoryMb() == 0 ? null : Long.valueOf(peer.memoryMb()));
+        peer.memoryMb() == 0 ? null : Long.valueOf(peer.memoryMb()),
+        peer.credential() == null ? null : peer.credential().token());
   }
 }

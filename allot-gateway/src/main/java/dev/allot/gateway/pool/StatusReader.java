@@ -15,6 +15,7 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.view.JoinTerms;
 import dev.allot.view.Member;
 import dev.allot.view.Relief;
 import dev.allot.view.ShardOverview;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 /** Describes the pool from this peer's view, the load that its home has heard, and fresh counts. */
 public final class StatusReader {
   private static final long LOAD_TIMEOUT_MS = 1_000;
+  private static final int MOST_NAMED = 5;
 
   private final PeerId self;
   private final Router router;
@@ -146,7 +148,37 @@ public final class StatusReader {
   private static List<String> risksOf(View view) {
     return view.isExcerpt()
         ? List.of()
-        : PoolRisks.of(view.roster().stable(), view.voters(), view.shards());
+        : Stream.concat(
+                PoolRisks.of(view.roster().stable(), view.voters(), view.shards()).stream(),
+                workersWithTheKey(view))
+            .toList();
+  }
+
+  /** One that shares its machine with a stable peer, as those of `allot up` do, adds no risk. */
+  private static Stream<String> workersWithTheKey(View view) {
+    Set<String> trusted =
+        view.roster().stable().stream().map(Member::host).collect(Collectors.toSet());
+    List<String> hosts =
+        view.members().stream()
+            .filter(
+                peer ->
+                    peer.workerOnly()
+                        && peer.credential() == null
+                        && !trusted.contains(peer.host()))
+            .map(Member::host)
+            .distinct()
+            .sorted()
+            .toList();
+    if (hosts.isEmpty() || view.level() < JoinTerms.FROM_LEVEL) {
+      return Stream.empty();
+    }
+    String named = String.join(", ", hosts.subList(0, Math.min(hosts.size(), MOST_NAMED)));
+    return Stream.of(
+        "The workers on %s hold the pool key, so whoever takes one can administer the pool. Start them with --join-token in place of --key, and then replace the key."
+            .formatted(
+                hosts.size() > MOST_NAMED
+                    ? named + " and " + (hosts.size() - MOST_NAMED) + " more hosts"
+                    : named));
   }
 
   private void hear(Consumer<Response.Loads> then) {

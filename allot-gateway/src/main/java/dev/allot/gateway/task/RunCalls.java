@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.AuditAction;
 import dev.allot.api.Explanation;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.PeerId;
+import dev.allot.gateway.call.CallNotes;
 import dev.allot.gateway.job.Recheck;
+import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
@@ -28,6 +31,7 @@ public final class RunCalls {
 
   private final RpcClient rpc;
   private final TaskCalls tasks;
+  private final CallNotes notes;
 
   /**
    * What a sender of a signal has seen of a task.
@@ -53,7 +57,8 @@ public final class RunCalls {
     }
   }
 
-  public RunCalls(RpcClient rpc, TaskCalls tasks) {
+  public RunCalls(RpcClient rpc, TaskCalls tasks, CallNotes notes) {
+    this.notes = notes;
     this.rpc = rpc;
     this.tasks = tasks;
   }
@@ -119,7 +124,7 @@ public final class RunCalls {
                 call ->
                     new CallMessage.SignalRun(
                         call, task.id(), seen.attempt(), signal, seen.ticket(), stamp),
-                reply);
+                noting(stamp, AuditAction.TASK_SIGNAL, signal.signal(), reply));
           }
         };
     tasks.read(id, 0, Reply.of(compare, reply::fail));
@@ -141,10 +146,27 @@ public final class RunCalls {
                 tell(
                     task,
                     call -> new CallMessage.RequeueRun(call, task.id(), attempt, stamp),
-                    reply);
+                    noting(stamp, AuditAction.TASK_REQUEUE, "", reply));
               }
             },
             reply::fail));
+  }
+
+  /** Any other worker writes the audit entry itself. */
+  private Reply<Task> noting(
+      AuditStamp stamp, AuditAction action, String detail, Reply<Task> reply) {
+    return reply.mapping(
+        task -> {
+          Lane lane = notes.router().view().poolConfig().lanes().leaf(task.lane());
+          if (lane != null && workerOf(task).joinedByToken()) {
+            notes.ofTask(stamp, action, lane.id(), task.id(), detail);
+          }
+          return task;
+        });
+  }
+
+  private static PeerId workerOf(Task running) {
+    return new PeerId(HexFormat.fromHexDigitsToLong(requireNonNull(running.peers()).getLast()));
   }
 
   private void tell(Task task, LongFunction<CallMessage> message, Reply<Task> reply) {
@@ -172,7 +194,7 @@ public final class RunCalls {
               "task " + task.id() + " waits to go on, as its peer fell silent; see `allot why`"));
       return;
     }
-    var worker = new PeerId(HexFormat.fromHexDigitsToLong(requireNonNull(task.peers()).getLast()));
+    PeerId worker = workerOf(task);
     rpc.ask(
         worker,
         message,

@@ -134,7 +134,7 @@ final class Incumbents {
   Optional<String> objection() {
     if (twin != null) {
       return Optional.of(
-          twin.disk() == self.disk().id()
+          twin.disk() == self.description().disk()
               ? "%s runs on the same data folder, or on a copy of it, so this peer stays out until it is restarted. Empty one of the two folders, or see `allot folder refound`."
                   .formatted(twin.name())
               : "%s runs under the same node id, so this peer stays out until it is restarted. Give each a --node-id of its own."

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
 import dev.allot.env.Context;
+import dev.allot.env.Credential;
 import dev.allot.env.Loop;
+import dev.allot.env.NodeId;
 import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -80,10 +82,11 @@ public final class Self {
 
   /** This peer as it would be admitted. */
   public Member description() {
+    Credential credential = config.credential();
     return new Member(
         id(),
         address(),
-        disk.id(),
+        credential == null ? disk.id() : credential.disk(),
         config.slots(),
         config.labels(),
         config.zone(),
@@ -98,14 +101,15 @@ public final class Self {
         false,
         disk.pool() == 0,
         0,
-        config.node(),
+        credential == null ? config.node() : new NodeId(credential.disk()),
         workerOnly(),
         Member.Probation.NONE,
         release(),
         PlannedStop.none(0),
         null,
         null,
-        null);
+        null,
+        credential);
   }
 
   public void hold(AgreedView next) {

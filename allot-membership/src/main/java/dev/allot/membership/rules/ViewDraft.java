@@ -14,6 +14,7 @@ import dev.allot.view.AuditRecord;
 import dev.allot.view.AuditStamp;
 import dev.allot.view.ConfigAmendment;
 import dev.allot.view.Decree;
+import dev.allot.view.JoinTokens;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import dev.allot.view.OwnUrl;
@@ -425,6 +426,7 @@ public final class ViewDraft {
         }
       }
     }
+    dropRevoked(poolConfig);
     Roster roster = roster();
     List<PeerId> voters = sameMembers() ? base.voterIds() : nextVoters(roster, sitting);
     List<Member> cordons = presentCordons(poolConfig, roster);
@@ -461,6 +463,20 @@ public final class ViewDraft {
     // Once it was chosen, a decree that makes no view would stop every peer at every start.
     base.next(decree);
     return decree;
+  }
+
+  /** Their links are closed from now on, so nobody need wait for their silence. */
+  private void dropRevoked(PoolConfig next) {
+    JoinTokens valid = JoinTokens.NONE.following(next);
+    boolean same = next.tokens().equals(base.poolConfig().tokens());
+    for (Member member : same ? List.copyOf(changed.values()) : roster().all()) {
+      if (member.credential() != null && valid.termsOf(member.credential()) == null) {
+        drop(member);
+        if (base.member(member.id()) == null) {
+          removed.remove(member.id());
+        }
+      }
+    }
   }
 
   /** If most were relieved, their duties would crowd onto the rest. */

@@ -70,13 +70,23 @@ public final class Metrics implements HttpServer.Observer {
     return new ApiResponse(
         HttpResponseStatus.OK.code(),
         PrometheusTextFormatWriter.CONTENT_TYPE,
-        () -> render(peer, demand),
+        () -> render(PoolMetrics.of(peer, demand)),
         SERIES_PER_LANE * peer.shards().stream().mapToInt(shard -> shard.lanes().size()).sum(),
         Map.of());
   }
 
-  private byte[] render(PeerReadings peer, Optional<Demand> demand) {
-    List<MetricSnapshot> all = new ArrayList<>(PoolMetrics.of(peer, demand));
+  /** It tells nothing of the pool. */
+  ApiResponse pageOfProcess() {
+    return new ApiResponse(
+        HttpResponseStatus.OK.code(),
+        PrometheusTextFormatWriter.CONTENT_TYPE,
+        () -> render(List.of()),
+        0,
+        Map.of());
+  }
+
+  private byte[] render(List<MetricSnapshot> ofPool) {
+    List<MetricSnapshot> all = new ArrayList<>(ofPool);
     all.add(requests.collect());
     all.add(latency.collect());
     readings.forEach(reading -> all.add(reading.get()));

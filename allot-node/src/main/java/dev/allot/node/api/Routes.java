@@ -52,7 +52,7 @@ public final class Routes {
     routes.addAll(new ListingRoutes(secrets).routes());
     routes.addAll(new PoolRoutes(drain).routes());
     routes.addAll(JobRoutes.routes());
-    routes.addAll(TokenRoutes.routes());
+    routes.addAll(TokenRoutes.routes(sealer));
     var backupFiles = new BackupFileRoutes(files.files);
     routes.addAll(BackupRoutes.routes(backupFiles));
     routes.addAll(backupFiles.routes());
@@ -80,6 +80,17 @@ public final class Routes {
                                     .thenApply(demand -> metrics.page(peer, demand))))
             .evenIfCutOff());
     return routes;
+  }
+
+  /** All that a worker serves that joined by token. It can check no token, so it asks for none. */
+  public static List<Route> ofWorker(Metrics metrics, BooleanSupplier ready) {
+    return List.of(
+        Route.get("/healthz", Access.ANYONE, _ -> health()),
+        Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)),
+        Route.get(
+            "/metrics",
+            Access.ANYONE,
+            _ -> CompletableFuture.completedFuture(metrics.pageOfProcess())));
   }
 
   /** One peer exports the pool's demand. A slow shard must not cost it its other metrics. */

@@ -106,6 +106,7 @@ final class TaskRoutes {
     return batch.withTasks(
         IntStream.range(0, tasks.size())
             .mapToObj(i -> secrets.open(tasks.get(i), i))
+            .map(request.pool()::asStored)
             .map(FileRoutes::withWaits)
             .toList());
   }

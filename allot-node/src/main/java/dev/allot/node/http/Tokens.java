@@ -7,9 +7,11 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
 import dev.allot.api.Sender;
+import dev.allot.env.Sealer;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.gateway.lane.Precondition;
+import dev.allot.task.AttemptToken;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -40,6 +42,7 @@ public final class Tokens {
   private final Supplier<List<String>> operatorTokens;
   private final Supplier<@Nullable String> adminHash;
   private final Predicate<String> isTeamHash;
+  private AttemptTokens attempts = new AttemptTokens(Sealer.NONE, () -> false);
 
   /**
    * @param adminHash null until this peer has first seen its pool
@@ -57,6 +60,11 @@ public final class Tokens {
     this.pool = pool;
     this.operatorTokens = operatorTokens;
     this.adminHash = adminHash;
+  }
+
+  /** Call it before the server starts. */
+  public void admitAttempts(AttemptTokens ofPool) {
+    attempts = ofPool;
   }
 
   public static String newToken() {
@@ -82,8 +90,27 @@ public final class Tokens {
       return refuse(
           ApiError.Code.UNAUTHORIZED, "no token: send the header `Authorization: Bearer TOKEN`");
     }
-    String given = hash(header.substring(BEARER.length()).strip());
-    PoolCalls calls = pool.judgedBy((api, allowed) -> judge(route, given, api, allowed));
+    String bearer = header.substring(BEARER.length()).strip();
+    AttemptToken attempt = attempts.of(bearer);
+    if (attempt != null && needed != Access.TEAM) {
+      return refuse(
+          ApiError.Code.FORBIDDEN,
+          "this call needs the admin token, and a job has only the token of its attempt");
+    }
+    String given = attempt == null ? hash(bearer) : attempt.senderHash();
+    PoolCalls calls =
+        pool.judgedBy(
+                (api, allowed) ->
+                    judge(
+                        route,
+                        given,
+                        api,
+                        attempt == null
+                            ? allowed
+                            : Reply.of(
+                                senders -> attempts.admit(attempt, api, senders, allowed),
+                                allowed::fail)))
+            .submittingBy(task -> attempts.withoutToken(task, bearer, given));
     if (isOperator(given)) {
       return CompletableFuture.completedFuture(calls);
     }

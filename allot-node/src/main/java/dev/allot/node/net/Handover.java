@@ -3,6 +3,8 @@ package dev.allot.node.net;
 import dev.allot.env.PeerId;
 import dev.allot.env.Release;
 import dev.allot.node.loop.NettyLoop;
+import dev.allot.node.tls.PeerTls;
+import dev.allot.node.tls.RefusedWorkerException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,6 +12,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -52,15 +55,34 @@ final class Handover extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake && !settled) {
       settled = true;
-      if (handshake.isSuccess() && StreamLinks.isStream(context.channel())) {
-        context.executor().execute(() -> leaveToStreams(context));
-      } else if (handshake.isSuccess()) {
-        context
-            .writeAndFlush(Hello.from(self, Release.OWN))
-            .addListener(greeting -> greeted(context, greeting));
+      if (handshake.isSuccess()) {
+        secured(context);
       } else {
         fail(context, handshake.cause());
       }
+    }
+  }
+
+  private void secured(ChannelHandlerContext context) {
+    Channel channel = context.channel();
+    try {
+      // The desk judges each call by itself.
+      if (!StreamLinks.isDesk(channel)) {
+        streams.tls.identify(channel);
+      }
+      if (StreamLinks.isStream(channel) && PeerTls.credentialOf(channel) != null) {
+        throw new RefusedWorkerException("a worker may enter no task");
+      }
+    } catch (CertificateException e) {
+      fail(context, e);
+      return;
+    }
+    if (StreamLinks.isStream(channel) || StreamLinks.isDesk(channel)) {
+      context.executor().execute(() -> leaveToStreams(context));
+    } else {
+      context
+          .writeAndFlush(Hello.from(self, Release.OWN))
+          .addListener(greeting -> greeted(context, greeting));
     }
   }
 

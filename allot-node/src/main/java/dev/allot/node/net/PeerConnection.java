@@ -1,13 +1,17 @@
 package dev.allot.node.net;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.codec.Codec;
+import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
+import dev.allot.env.Credential;
 import dev.allot.env.Network;
 import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerId;
+import dev.allot.node.tls.PeerTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -86,6 +90,11 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   Channel channel() {
     return channel;
+  }
+
+  /** Null if the other end has the pool key. */
+  @Nullable Credential credential() {
+    return PeerTls.credentialOf(channel);
   }
 
   int ageTicks() {
@@ -222,8 +231,11 @@ final class PeerConnection extends ByteToMessageDecoder {
       events.received(this, begun);
     } else {
       greeted = true;
-      events.greeted(
-          this, new Contact(requireNonNull(farId), Codec.PLAIN.decode(begun, Address.class)));
+      Address address = Codec.PLAIN.decode(begun, Address.class);
+      checkArgument(
+          WellFormed.is(address) && address.port() >= 0 && address.port() <= Character.MAX_VALUE,
+          "it gave no address");
+      events.greeted(this, new Contact(requireNonNull(farId), address));
     }
   }
 

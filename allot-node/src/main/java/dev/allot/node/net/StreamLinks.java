@@ -33,11 +33,12 @@ import java.util.function.Consumer;
 public final class StreamLinks {
   private static final int DIAL_TIMEOUT_MS = 2500;
 
-  private final PeerTls tls;
+  final PeerTls tls;
   private final InetAddress local;
   private final Executor resolvers;
   private final EventLoopGroup thread = Threads.eventLoop("streams");
   private volatile Consumer<Channel> server = StreamLinks::hangUp;
+  private volatile Consumer<Channel> desk = StreamLinks::hangUp;
 
   StreamLinks(PeerTls tls, InetAddress local, Executor resolvers) {
     this.tls = tls;
@@ -50,9 +51,22 @@ public final class StreamLinks {
     server = newServer;
   }
 
+  /** The same for a worker's calls. Its other end is not identified yet. */
+  public void serveDeskWith(Consumer<Channel> newDesk) {
+    desk = newDesk;
+  }
+
   static boolean isStream(Channel channel) {
+    return speaks(channel, ExecFrame.PROTOCOL);
+  }
+
+  public static boolean isDesk(Channel channel) {
+    return speaks(channel, PeerTls.DESK_PROTOCOL);
+  }
+
+  private static boolean speaks(Channel channel, String protocol) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls != null && ExecFrame.PROTOCOL.equals(tls.applicationProtocol());
+    return tls != null && protocol.equals(tls.applicationProtocol());
   }
 
   /** Takes a socket that is on no thread, with what its last handler has read so far. */
@@ -63,7 +77,7 @@ public final class StreamLinks {
         .addListener(
             moved -> {
               if (moved.isSuccess() && channel.isActive()) {
-                server.accept(channel);
+                (isDesk(channel) ? desk : server).accept(channel);
                 early.forEach(last::fireChannelRead);
                 channel.pipeline().remove(last.handler());
               } else {

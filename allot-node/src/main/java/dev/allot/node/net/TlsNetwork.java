@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Throwables;
 import dev.allot.codec.Codec;
+import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
+import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
 import dev.allot.env.PacketLoss;
@@ -16,6 +18,7 @@ import dev.allot.log.Log;
 import dev.allot.node.log.Failures;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.tls.PeerTls;
+import dev.allot.node.tls.RefusedWorkerException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -123,6 +126,10 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
     Link link =
         envelope.to().equals(PeerId.ANY) ? linkAt(to) : link(new Contact(envelope.to(), to));
+    PeerConnection open = link.connection();
+    if (open != null && !isRightful(open, link.far().id())) {
+      open.close(null);
+    }
     if (link.full() || !queued.admits(link.queuedBytes())) {
       drop(to, envelope, "too much is waiting to be sent");
       return;
@@ -224,6 +231,14 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
   }
 
+  /**
+   * A worker that joined by token may go only by an id of its own, and only until it is revoked.
+   */
+  private boolean isRightful(PeerConnection connection, PeerId far) {
+    Credential holder = connection.credential();
+    return holder == null || (listener != null && listener.admits(holder, far));
+  }
+
   /** Gives the connection to the link of the incarnation at its far end. */
   private Link attach(PeerConnection connection, Contact far) {
     Link link = link(far);
@@ -235,12 +250,20 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   /** A peer is believed about its address unless another has it too. Then only a dial can tell. */
   private void noteClaim(Link link) {
+    if (!takesMailForAnyone(link)) {
+      return;
+    }
     Address claimed = link.far().address();
     Link rival = foundAt.remove(claimed);
     if (!claimed.equals(self)
         && (rival == null || rival.equals(link) || rival.connection() == null)) {
       found(link, claimed);
     }
+  }
+
+  /** What is sent to whoever listens at an address may be a view, with the pool's secrets. */
+  private boolean takesMailForAnyone(Link link) {
+    return !link.far().id().joinedByToken() || incarnation.joinedByToken();
   }
 
   private void found(Link link, Address address) {
@@ -265,6 +288,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       boolean carriesLink = link != null && link.uses(connection);
 
       if (connection.ticksUnanswered() > limits.silentTicks()
+          || (link != null && !isRightful(connection, link.far().id()))
           || retire(connection, link)
           || (!carriesLink && connection.ticksSinceData() > SPARE_TICKS)) {
         connection.close(null);
@@ -292,7 +316,15 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private void explain(String remote, Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
     String turnedAway = "turned away " + remote + ": ";
-    if (Sockets.isWrongKey(failure)) {
+    if (cause instanceof RefusedWorkerException) {
+      log.sayRarely("worker", turnedAway + cause.getMessage());
+    } else if (Sockets.isWrongKey(failure) && incarnation.joinedByToken()) {
+      log.sayRarely(
+          "key",
+          "no handshake with "
+              + remote
+              + "; this worker renews its certificate, in case the pool key is new");
+    } else if (Sockets.isWrongKey(failure)) {
       log.sayRarely(
           "key",
           turnedAway
@@ -317,10 +349,18 @@ public final class TlsNetwork implements Network, AutoCloseable {
     public void greeted(PeerConnection connection, Contact far) {
       loop.run(
           () -> {
+            if (!isRightful(connection, far.id())) {
+              connection.close(null);
+              return;
+            }
             Link link = attach(connection, far);
             Contact dialled = connection.dialled();
-            if (dialled != null) {
+            if (dialled != null && takesMailForAnyone(link)) {
               found(link, dialled.address());
+            } else if (dialled != null && dialled.id().equals(PeerId.ANY)) {
+              link(dialled).dropUnsent();
+            }
+            if (dialled != null) {
               link(dialled).dialAnswered();
             }
           });
@@ -354,14 +394,21 @@ public final class TlsNetwork implements Network, AutoCloseable {
       }
       // A process keeps its connections when it begins another incarnation.
       if (!link.far().id().equals(envelope.from())) {
+        if (!WellFormed.is(envelope.from()) || !isRightful(connection, envelope.from())) {
+          connection.close(null);
+          return;
+        }
         if (link.uses(connection)) {
           link.leave();
         }
         attach(connection, new Contact(envelope.from(), link.far().address()));
       }
       Listener receiver = listener;
-      if (receiver != null) {
+      Credential sender = connection.credential();
+      if (receiver != null && sender == null) {
         loop.run(() -> receiver.receive(envelope));
+      } else if (receiver != null && sender != null) {
+        loop.run(() -> receiver.receive(envelope, sender));
       }
     }
 

@@ -1,9 +1,11 @@
 package dev.allot.node.tls;
 
 import com.google.common.net.InetAddresses;
+import dev.allot.codec.Codec;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
@@ -11,10 +13,12 @@ import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.X509EncodedKeySpec;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.DEROctetString;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -32,12 +36,13 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** Issues certificates. They never expire, so that a wrong clock cannot stop a pool. */
+/** Issues certificates. Only a worker's expires, so that a wrong clock cannot stop a pool. */
 public final class Certificates {
   private static final Instant VALID_FROM = Instant.parse("2000-01-01T00:00:00Z");
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
   private static final int IPV4_BYTES = 4;
   private static final int IPV6_BYTES = 16;
+  static final X500Principal WORKER = new X500Principal("CN=allot worker");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private Certificates() {}
@@ -110,12 +115,48 @@ public final class Certificates {
     }
   }
 
+  /**
+   * For a worker that has yet to join. It proves nothing, and opens only the exchange of a token.
+   */
+  public static Identity newApplicant() {
+    try {
+      KeyPair keys = newKeys();
+      return new Identity(
+          keys.getPrivate(), sign(draft(WORKER, WORKER, keys.getPublic()), keys.getPrivate()));
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot make a key", e);
+    }
+  }
+
+  /**
+   * The authority is a join token's. No client trusts it, so no worker can serve HTTPS as the pool.
+   */
+  public static X509Certificate forWorker(
+      PrivateKey authority, PublicKey key, WorkerGrant grant, Instant until)
+      throws GeneralSecurityException {
+    try {
+      X509v3CertificateBuilder draft =
+          draft(new X500Principal("CN=allot join token"), WORKER, key, until)
+              .addExtension(
+                  new ASN1ObjectIdentifier(WorkerGrant.OID),
+                  false,
+                  new DEROctetString(Codec.PLAIN.encode(grant)));
+      return sign(draft, authority);
+    } catch (IOException | OperatorCreationException e) {
+      throw new GeneralSecurityException(e);
+    }
+  }
+
+  public static PublicKey publicKey(byte[] encoded) throws GeneralSecurityException {
+    return KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(encoded));
+  }
+
   private static GeneralName name(String host) {
     int kind = InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName;
     return new GeneralName(kind, host);
   }
 
-  private static KeyPair newKeys() throws GeneralSecurityException {
+  public static KeyPair newKeys() throws GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec("secp256r1"));
     return generator.generateKeyPair();
@@ -132,12 +173,18 @@ public final class Certificates {
   private static X509v3CertificateBuilder draft(
       X500Principal issuer, X500Principal subject, PublicKey key)
       throws GeneralSecurityException, IOException {
+    return draft(issuer, subject, key, VALID_UNTIL);
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, PublicKey key, Instant until)
+      throws GeneralSecurityException, IOException {
     var keyId = new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key);
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(120, RANDOM),
             Date.from(VALID_FROM),
-            Date.from(VALID_UNTIL),
+            Date.from(until),
             subject,
             key)
         .addExtension(Extension.subjectKeyIdentifier, false, keyId);

@@ -8,6 +8,10 @@ import java.security.cert.X509Certificate;
 public record Identity(PrivateKey key, X509Certificate certificate) {
   /** The certificate's SHA-256, in hex. */
   public String fingerprint() {
+    return fingerprintOf(certificate);
+  }
+
+  public static String fingerprintOf(X509Certificate certificate) {
     return Hashing.sha256().hashBytes(Pem.encoded(certificate)).toString();
   }
 

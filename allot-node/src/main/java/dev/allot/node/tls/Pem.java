@@ -31,7 +31,7 @@ public final class Pem {
   /** Pairs the text's keys with its certificates, in their order. */
   public static List<Identity> identities(String text) throws GeneralSecurityException {
     List<byte[]> keys = find(KEY, text);
-    List<byte[]> certificates = find(CERTIFICATE, text);
+    List<X509Certificate> certificates = certificates(text);
     if (keys.size() != certificates.size()) {
       throw new GeneralSecurityException("it must have one certificate for each key");
     }
@@ -39,11 +39,20 @@ public final class Pem {
     for (int i = 0; i < keys.size(); i++) {
       PrivateKey key =
           KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(keys.get(i)));
-      var der = new ByteArrayInputStream(certificates.get(i));
-      var certificate = CertificateFactory.getInstance("X.509").generateCertificate(der);
-      identities.add(new Identity(key, (X509Certificate) certificate));
+      identities.add(new Identity(key, certificates.get(i)));
     }
     return identities;
+  }
+
+  public static List<X509Certificate> certificates(String text) throws GeneralSecurityException {
+    List<X509Certificate> all = new ArrayList<>();
+    for (byte[] der : find(CERTIFICATE, text)) {
+      all.add(
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(der)));
+    }
+    return all;
   }
 
   static byte[] encoded(X509Certificate certificate) {

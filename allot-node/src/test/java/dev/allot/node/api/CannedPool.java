@@ -56,6 +56,7 @@ import dev.allot.shard.ShardReadings;
 import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.WaitCounts;
+import dev.allot.view.JoinTerms;
 import dev.allot.view.View;
 import java.util.Collections;
 import java.util.List;
@@ -63,6 +64,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A protocol that gives fixed answers and keeps what it was asked. */
 final class CannedPool implements PoolApi {
@@ -544,6 +546,21 @@ final class CannedPool implements PoolApi {
   public void addToken(Token wanted, String hash, Reply<Token> reply) {
     teamHash = hash;
     reply.ok(wanted);
+  }
+
+  @Override
+  public void addJoinToken(Token wanted, String hash, JoinTerms terms, Reply<Token> reply) {
+    reply.ok(wanted);
+  }
+
+  @Override
+  public void revokeWorker(String peer, Reply<List<String>> reply) {
+    reply.ok(List.of("fleet"));
+  }
+
+  @Override
+  public void drainWorker(String peer, @Nullable Long withinMs, Reply<Boolean> reply) {
+    reply.ok(true);
   }
 
   @Override

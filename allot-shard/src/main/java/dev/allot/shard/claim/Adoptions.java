@@ -192,9 +192,15 @@ public final class Adoptions {
       answer(heir.id(), orphan, 0);
     } else if (claim.state() == Claim.State.PARKED) {
       TaskQueue queue = state.queueOf(claim.task());
+      long usedMs = Math.min(orphan.usedMs(), claim.mostUseMs(heir.id(), loop.wallMs()));
+      var believed = new OwnerMessage.Orphan(orphan.task(), orphan.claim(), usedMs, orphan.ended());
       Plea plea =
           new Plea(
-              heir.id(), orphan, queue.key().lane(), queue.lanePart.shapeOf(queue), claim.slots());
+              heir.id(),
+              believed,
+              queue.key().lane(),
+              queue.lanePart.shapeOf(queue),
+              claim.slots());
       count(plea, 1);
       count(pleas.put(claim.task(), plea), -1);
     } else if (heir.id().equals(claim.worker())) {

@@ -203,8 +203,10 @@ public final class Claims {
   }
 
   public void receive(PeerId worker, OwnerMessage.Report report) {
-    for (OwnerMessage.Progress news : report.progress()) {
-      Claim claim = state.claims.get(news.task());
+    for (OwnerMessage.Progress told : report.progress()) {
+      Claim claim = state.claims.get(told.task());
+      OwnerMessage.Progress news =
+          claim == null ? told : told.usedAtMost(claim.mostUseMs(worker, loop.wallMs()));
       if (claim != null && claim.number() == news.claim()) {
         if (!holds(worker, claim)) {
           continue;
@@ -236,7 +238,8 @@ public final class Claims {
       }
     }
     for (TaskRef task : report.chronic()) {
-      if (state.claims.containsKey(task)) {
+      Claim claim = state.claims.get(task);
+      if (claim != null && (holds(worker, claim) || !worker.joinedByToken())) {
         state.queueOf(task).failingPeers().failsChronically(worker);
       }
     }
@@ -391,7 +394,8 @@ public final class Claims {
       if (disowns(worker, claim, outcome)) {
         expire(claim);
       } else if (holds(worker, claim)) {
-        whileOpen(Step.RECORD, claim, open -> record(worker, open, outcome));
+        Outcome allowed = outcome.meteredAtMost(claim.mostUseMs(worker, loop.wallMs()));
+        whileOpen(Step.RECORD, claim, open -> record(worker, open, allowed));
         return;
       }
     }

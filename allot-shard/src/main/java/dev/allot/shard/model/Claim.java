@@ -329,4 +329,11 @@ public record Claim(
         task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false, cpu,
         evictions, null, null);
   }
+
+  /** The most slot-time that is believed of this peer. One that joined by token may lie. */
+  public long mostUseMs(PeerId reporter, long wallMs) {
+    return reporter.joinedByToken()
+        ? Math.max(allowanceMs, slots * Math.abs(wallMs - grantedAtMs))
+        : Long.MAX_VALUE;
+  }
 }

@@ -15,6 +15,7 @@ import dev.allot.shard.model.ShardRecord;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.Shape;
+import dev.allot.view.PoolConfig;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class LanePart {
   private final LaneQueues queues = new LaneQueues();
   private final Map<PeerId, Failing> failing = new LinkedHashMap<>();
   private Assignment.Team team;
+  private @Nullable String fence;
   private long owedMs;
   public final StartWaits waits = new StartWaits();
 
@@ -93,7 +95,15 @@ public final class LanePart {
 
   /** What the queue's tasks need of a peer, under the lane file that is in force. */
   public Shape shapeOf(TaskQueue queue) {
-    return queue.key().shape().inLaneOf(team.account());
+    return inThisLane(queue.key().shape());
+  }
+
+  public Shape inThisLane(Shape asked) {
+    return asked.inLaneOf(team.account()).within(fence);
+  }
+
+  public void fenceBy(LaneTree lanes, List<PoolConfig.TeamToken> joinTokens) {
+    fence = PoolConfig.fenceOf(lanes.get(lane).path(), joinTokens);
   }
 
   public void follow(LaneTree lanes) {

@@ -127,6 +127,7 @@ public final class ShardState {
   private final List<Long> shelvedQueues = new ArrayList<>();
   private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
+  private List<PoolConfig.TeamToken> joinTokens = List.of();
   private Consumer<TaskQueue> onStopped = _ -> {};
   private Consumer<TaskQueue> onForgottenCancel = _ -> {};
   private Consumer<Claim> onNewTimeLimit = _ -> {};
@@ -158,6 +159,14 @@ public final class ShardState {
     if (poolConfig.lanes().version() != lanes.version()) {
       lanes = poolConfig.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));
+    }
+    List<PoolConfig.TeamToken> joining = poolConfig.joinTokens();
+    if (!joining.equals(joinTokens)) {
+      joinTokens = joining;
+      for (LanePart lanePart : laneParts.values()) {
+        lanePart.fenceBy(lanes, joinTokens);
+        changed(lanePart);
+      }
     }
     followEra();
   }
@@ -282,6 +291,7 @@ public final class ShardState {
           lanePartsVersion++;
           Purse purse = new Purse(ledgers.ledger(Currency.SLOT_TIME), shard, lane, this::owedMs);
           LanePart lanePart = new LanePart(lane, lanes, purse, new Meter(loop));
+          lanePart.fenceBy(lanes, joinTokens);
           changed(lanePart);
           return lanePart;
         });

@@ -164,7 +164,8 @@ public final class SimulatedHost {
             node,
             group.workerOnly(),
             release.get(),
-            ownUrl);
+            ownUrl,
+            machine.credential());
     Peer started = machine.start(environment -> new Peer(config, environment));
     peer = started;
     starts++;
@@ -175,6 +176,7 @@ public final class SimulatedHost {
           leftWithLeave = true;
           end(started, exit, () -> {});
         });
+    started.onDrainAsked(_ -> leave(() -> {}));
     machine.run(started::start);
   }
 

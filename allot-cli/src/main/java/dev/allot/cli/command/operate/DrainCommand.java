@@ -57,15 +57,26 @@ public final class DrainCommand extends Subcommand {
   }
 
   private void drainNamed(String wanted) throws IOException {
-    Peers.Peer peer = PeerNames.only(wanted, connection.open(host(), key.file).peers());
+    AllotClient pool = connection.open(host(), key.file);
+    Peers.Peer peer = PeerNames.only(wanted, pool.peers());
+    if (peer.joinToken() != null) {
+      List<Task> running = runningOn(pool, pool.status(), peer.id());
+      pool.admin().drainWorker(peer.id(), within);
+      report(peer.host() + " (" + peer.address() + ")", running);
+      return;
+    }
     AllotClient client = connection.openAt(peer, host(), key.file);
     drain(client, ConnectionOptions.statusOf(peer, client), peer.host() + " (" + peer.url() + ")");
   }
 
   /** Its tasks are listed first, as a peer that has none is gone at once. */
   private void drain(AllotClient client, PoolStatus status, String shownAs) {
-    List<Task> running = runningOn(client, status);
+    List<Task> running = runningOn(client, status, status.peer());
     client.admin().drain(within);
+    report(shownAs, running);
+  }
+
+  private void report(String shownAs, @Nullable List<Task> running) {
     err().println(Text.printable(shownAs) + " is draining. Its process ends once it has left.");
     if (running == null) {
       err().println("Its tasks cannot be listed now; see `allot status`.");
@@ -80,15 +91,16 @@ public final class DrainCommand extends Subcommand {
   }
 
   /** Null in an outage, which must not hold up the drain. */
-  private static @Nullable List<Task> runningOn(AllotClient client, PoolStatus status) {
+  private static @Nullable List<Task> runningOn(
+      AllotClient client, PoolStatus status, String peer) {
     if (status.slotsOpen() == null || !status.unreachableShards().isEmpty()) {
       return null;
     }
     try {
-      String host = PeerNames.only(status.peer(), client.peers()).host();
+      String host = PeerNames.only(peer, client.peers()).host();
       return client
           .tasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)).onHost(host))
-          .filter(task -> task.peers() != null && task.peers().getLast().equals(status.peer()))
+          .filter(task -> task.peers() != null && task.peers().getLast().equals(peer))
           .toList();
     } catch (ApiException _) {
       return null;

@@ -48,6 +48,10 @@ final class FileStoreOptions {
         credentials != null
             ? new S3Store(store, credentials)
             : new FolderStore(Path.of(store).toAbsolutePath()),
-        cacheMb == null ? null : Long.valueOf((long) cacheMb << 20));
+        cacheBytes());
+  }
+
+  @Nullable Long cacheBytes() {
+    return cacheMb == null ? null : Long.valueOf((long) cacheMb << 20);
   }
 }

@@ -1,5 +1,8 @@
 package dev.allot.cli.command.operate;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.net.HostAndPort;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.DeviceOption;
@@ -32,8 +35,24 @@ import picocli.CommandLine.TypeConversionException;
 public class PeerCommand extends Subcommand {
   private static final String ADDRESS = "HOST:PORT";
 
-  @Option(names = "--key", paramLabel = "FILE", required = true, description = "The pool key.")
-  Path key;
+  @Option(
+      names = "--key",
+      paramLabel = "FILE",
+      description = "The pool key. Every stable peer needs it.")
+  @Nullable Path key;
+
+  @Option(
+      names = "--join-token",
+      paramLabel = "FILE",
+      description =
+          "In place of --key for a worker: a token from `allot token create NAME --worker`.")
+  @Nullable Path joinToken;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description = "With --join-token: the pool's certificate, from `allot cert`.")
+  @Nullable Path ca;
 
   @Option(
       names = "--data",
@@ -67,10 +86,10 @@ public class PeerCommand extends Subcommand {
   @Option(
       names = "--http",
       paramLabel = ADDRESS,
-      required = true,
       converter = Addresses.class,
-      description = "Where it serves clients: HTTP on loopback, HTTPS elsewhere.")
-  Address http;
+      description =
+          "Where it serves clients: HTTP on loopback, HTTPS elsewhere. With --join-token it is optional, and serves only probes and metrics, in HTTP.")
+  @Nullable Address http;
 
   @Option(
       names = "--http-name",
@@ -221,7 +240,35 @@ public class PeerCommand extends Subcommand {
     Node.run(config);
   }
 
+  private NodeConfig.@Nullable Joining joining() {
+    if ((key == null) == (joinToken == null)) {
+      throw usage("give either --key, or for a worker --join-token");
+    }
+    if ((joinToken == null) != (ca == null)) {
+      throw usage("--join-token and --ca need each other");
+    }
+    if (ca == null) {
+      if (http == null) {
+        throw usage("--key needs --http");
+      }
+      return null;
+    }
+    if (!workerOnly) {
+      throw usage("--join-token needs --worker-only, as a stable peer needs the pool key");
+    }
+    if (fileStore.store != null || fileStore.credentials != null) {
+      throw usage(
+          "--join-token goes with no --file-store: such a worker gets its tasks' files through the stable peers");
+    }
+    if (nodeName != null || !httpNames.isEmpty()) {
+      throw usage(
+          "--join-token goes with neither --node-id nor --http-name: such a worker is known by its certificate, and serves no API");
+    }
+    return new NodeConfig.Joining(ca, fileStore.cacheBytes());
+  }
+
   private NodeConfig config() throws IOException {
+    NodeConfig.Joining joining = joining();
     int slotCount = slots == null ? Runtime.getRuntime().availableProcessors() : slots;
     if (slotCount < 0) {
       throw usage("--slots must not be negative");
@@ -247,13 +294,13 @@ public class PeerCommand extends Subcommand {
       throw usage("--health-check: " + healthCheck + " is not the path of a program that can run");
     }
     return new NodeConfig(
-        key,
+        requireNonNull(key != null ? key : joinToken),
         data,
         nodeName,
         host().stateHome().resolve("allot-node-id"),
         listen,
         advertise,
-        http,
+        requireNonNullElse(http, new Address(listen.host(), 0)),
         httpNames,
         join,
         slotCount,
@@ -270,7 +317,8 @@ public class PeerCommand extends Subcommand {
         recordRuns,
         fileStore.config(),
         images.config(),
-        notifyProgram);
+        notifyProgram,
+        joining);
   }
 
   public static final class Addresses implements ITypeConverter<Address> {

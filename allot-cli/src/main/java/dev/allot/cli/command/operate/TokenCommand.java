@@ -4,17 +4,20 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.NewAdminToken;
 import dev.allot.api.Token;
+import dev.allot.api.WorkerBounds;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.LocalPools;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.ReportCommand;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.DeviceOption;
 import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,12 +32,13 @@ import picocli.CommandLine.Parameters;
       TokenCommand.Create.class,
       TokenCommand.Listing.class,
       TokenCommand.Revoke.class,
+      TokenCommand.RevokeWorker.class,
       TokenCommand.ReplaceAdmin.class
     })
 public final class TokenCommand extends Subcommand {
   @Override
   public Integer call() {
-    throw usage("say what to do: create, list, revoke or replace-admin");
+    throw usage("say what to do: create, list, revoke, revoke-worker or replace-admin");
   }
 
   static void print(List<Token> tokens, PrintWriter out) {
@@ -44,7 +48,9 @@ public final class TokenCommand extends Subcommand {
             table.add(
                 token.name(),
                 token.lane().isEmpty() ? "(all)" : token.lane(),
-                Boolean.TRUE.equals(token.readOnly()) ? "read" : "read and write",
+                token.worker() != null
+                    ? token.worker().describe()
+                    : Boolean.TRUE.equals(token.readOnly()) ? "read" : "read and write",
                 token.expiresAtMs() == null ? "never" : Text.time(token.expiresAtMs()),
                 requireNonNullElse(token.account(), "")));
     table.print(out);
@@ -96,8 +102,48 @@ public final class TokenCommand extends Subcommand {
         description = "Its tasks run as this Unix account, on peers with --allow-account USER.")
     @Nullable String account;
 
+    @Option(
+        names = "--worker",
+        description =
+            "A join token, for `allot peer --join-token`. With no --lane, its workers run all lanes' tasks.")
+    boolean worker;
+
+    @Option(
+        names = "--label",
+        paramLabel = "LABEL",
+        split = ",",
+        description = "A label that its workers may have. Default: none.")
+    List<String> labels = new ArrayList<>();
+
+    @Option(
+        names = "--slots",
+        paramLabel = "N",
+        description = "The most slots that each of its workers may have. Default: any.")
+    @Nullable Integer slots;
+
+    @Option(
+        names = "--device",
+        paramLabel = "KIND=COUNT",
+        description = "The most devices that each of its workers may have. Default: none.")
+    List<String> devices = new ArrayList<>();
+
     @Override
     public Token fetch(AllotClient client) {
+      if (worker && (readOnly || account != null)) {
+        throw usage("--worker goes with neither --read-only nor --account");
+      }
+      if (worker) {
+        return client
+            .admin()
+            .createJoinToken(
+                name,
+                lane,
+                new WorkerBounds(labels, slots, DeviceOption.counts(devices)),
+                lifetime);
+      }
+      if (slots != null || !labels.isEmpty() || !devices.isEmpty()) {
+        throw usage("--label, --slots and --device bound a join token, so they need --worker");
+      }
       if (lane == null && !readOnly) {
         throw usage("give --lane, or --read-only for a token that sees the whole pool");
       }
@@ -123,7 +169,10 @@ public final class TokenCommand extends Subcommand {
     }
   }
 
-  @Command(name = "revoke", description = "Revoke a token. Tasks sent with it go on.")
+  @Command(
+      name = "revoke",
+      description =
+          "Revoke a token. Tasks sent with it go on. Workers that joined with it are shut out.")
   static final class Revoke extends Subcommand {
     @Parameters(paramLabel = "NAME", description = "The token's name.")
     String name;
@@ -136,6 +185,29 @@ public final class TokenCommand extends Subcommand {
       List<String> silent = connection.open(host(), key.file).admin().revokeToken(name);
       err().println("Revoked.");
       nameSilent(err(), silent, "show the pool's state");
+      return OK;
+    }
+  }
+
+  @Command(
+      name = "revoke-worker",
+      description = "Shut out a worker that joined by token. Its tasks run again elsewhere.")
+  static final class RevokeWorker extends Subcommand {
+    @Parameters(
+        paramLabel = "PEER",
+        description = "Its host, id or address, as `allot peers` shows.")
+    String name;
+
+    @Mixin final ConnectionOptions connection = new ConnectionOptions();
+    @Mixin final OperatorKey key = new OperatorKey();
+
+    @Override
+    public Integer call() throws IOException {
+      List<String> tokens = connection.open(host(), key.file).admin().revokeWorker(name);
+      err()
+          .printf(
+              "Revoked. If the join token '%s' is still on that machine, and has not expired, revoke it too.%n",
+              Text.printable(String.join("' or '", tokens)));
       return OK;
     }
   }

@@ -1,7 +1,8 @@
-package dev.allot.peer;
+package dev.allot.gateway.call;
 
 import dev.allot.api.AuditAction;
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
 import dev.allot.rpc.Request;
@@ -17,19 +18,20 @@ import org.jspecify.annotations.Nullable;
  * Enters the calls that store nothing in the audit log. They do not wait for that, as a drain or a
  * backup is most wanted when the pool is unwell.
  */
-record CallNotes(Loop loop, Router router, RpcClient rpc) {
+public record CallNotes(PeerId self, Loop loop, Router router, RpcClient rpc) {
   private static final long PATIENCE_MS = 60_000;
   private static final long REPEAT_MS = 1_000;
 
-  void ofPool(AuditStamp stamp, AuditAction action, String subject) {
+  public void ofPool(AuditStamp stamp, AuditAction action, String subject) {
     send(AuditRows.ARCHIVE, AuditRecord.ofPool(stamp, action, subject, ""), loop.nowMs());
   }
 
-  void ofTask(
+  public void ofTask(
       @Nullable AuditStamp stamp, AuditAction action, int lane, String task, String detail) {
     LaneTree lanes = router.view().poolConfig().lanes();
     TaskId id = TaskId.parse(task);
-    if (stamp != null && id != null && lanes.has(lane)) {
+    // The gateway writes the entry for a worker that joined by token, which may make no call.
+    if (stamp != null && id != null && lanes.has(lane) && !self.joinedByToken()) {
       send(id.shard(), AuditRecord.of(stamp, action, lanes.get(lane), task, detail), loop.nowMs());
     }
   }

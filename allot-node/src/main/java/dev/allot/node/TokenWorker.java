@@ -1,0 +1,102 @@
+package dev.allot.node;
+
+import dev.allot.env.Credential;
+import dev.allot.env.PeerConfig;
+import dev.allot.env.Sealer;
+import dev.allot.filestore.WorkerFiles;
+import dev.allot.log.Log;
+import dev.allot.node.api.Routes;
+import dev.allot.node.desk.DeskClient;
+import dev.allot.node.desk.OwnCredential;
+import dev.allot.node.http.HttpServer;
+import dev.allot.node.http.Tokens;
+import dev.allot.node.tls.PeerTls;
+import dev.allot.peer.Peer;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The front of a worker that joins by token. It has no key but its own, and serves no API. */
+record TokenWorker(OwnCredential credential, NodeConfig.Joining options) implements Front {
+  /** On its first start, it waits until the pool has given it a certificate. */
+  static TokenWorker join(
+      NodeConfig config, NodeConfig.Joining options, Consumer<AutoCloseable> own, Log log)
+      throws IOException {
+    var desks = new DeskClient(config.listen(), config.join());
+    own.accept(desks);
+    try {
+      var credential = new OwnCredential(config.data(), config.key(), options.ca(), desks, log);
+      own.accept(credential);
+      return new TokenWorker(credential, options);
+    } catch (OwnCredential.Refused e) {
+      throw new MisconfiguredException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  public PeerTls.Keyring keyring() {
+    return credential;
+  }
+
+  @Override
+  public Sealer sealer() {
+    return Sealer.NONE;
+  }
+
+  @Override
+  public PeerConfig peerConfig(NodeConfig config, String machine) throws IOException {
+    return config.peerConfig(machine, credential.grant());
+  }
+
+  @Override
+  public void serve(Started node) throws IOException {
+    NodeConfig config = node.config();
+    Peer peer = node.peer();
+    Runnable followView =
+        () -> {
+          View view = peer.view();
+          if (view != null && peer.ready()) {
+            credential.follow(view, peer.dateMs());
+          }
+        };
+    node.loop()
+        .execute(
+            () -> {
+              node.loop().closeEveryTurnWith(followView);
+              peer.onDrainAsked(
+                  withinMs ->
+                      node.departure()
+                          .drain(
+                              withinMs == null ? null : Duration.ofMillis(withinMs),
+                              config.grace()));
+            });
+    credential.keepRenewed(node.departure()::expel);
+    var files =
+        new WorkerFiles(
+            credential, node.cacheFolder(), options.cacheBytes(), node.facts(), node.log());
+    node.own().accept(files);
+    node.runner().useFileStore(files);
+
+    String probes = "";
+    if (config.http().port() != 0) {
+      var nobody = new Tokens(node.pool(), List::of, () -> null, _ -> false, () -> false);
+      var http =
+          new HttpServer(
+              Routes.ofWorker(node.metrics(), node.snapshot()::ready),
+              nobody,
+              () -> false,
+              node.metrics(),
+              node.log());
+      node.own().accept(http);
+      probes = " and for probes on " + http.listen(config.http(), null);
+    }
+    Credential own = credential.grant().credential();
+    node.log()
+        .say(
+            "listening for peers on %s%s, as the disk %s of the join token '%s'"
+                .formatted(config.listen(), probes, Member.diskName(own.disk()), own.token()));
+  }
+}

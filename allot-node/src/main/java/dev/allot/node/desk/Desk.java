@@ -1,0 +1,172 @@
+package dev.allot.node.desk;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.FileSet;
+import dev.allot.env.Credential;
+import dev.allot.filestore.FileCall;
+import dev.allot.filestore.FileDesk;
+import dev.allot.log.Log;
+import dev.allot.node.tls.PeerTls;
+import dev.allot.node.tls.Pem;
+import dev.allot.node.tls.RefusedWorkerException;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stable peer's answers to {@link DeskCall}s. Anybody can connect, so a caller with no valid
+ * certificate gets one small call. Each connection has a virtual thread.
+ */
+public final class Desk {
+  private static final int SMALL_BYTES = 16 << 10;
+  private static final int MOST_BYTES = FileSet.MAX_STORED_BYTES + SMALL_BYTES;
+  private static final int MOST_STRANGERS = 1_000;
+
+  /** Each may hold a few copies of a piece in the heap. */
+  private static final int FILE_TURNS = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 64);
+
+  /** One worker must not take all the turns by sending slowly. */
+  private static final int TURNS_OF_A_WORKER = Math.min(DeskClient.CALLS_AT_ONCE, FILE_TURNS / 2);
+
+  private static final Duration OF_STRANGER = Duration.ofSeconds(5);
+  private static final Duration OF_TRANSFER = Duration.ofSeconds(60);
+  static final Duration IDLE = Duration.ofSeconds(30);
+
+  private final WorkerAuthority authority;
+  private final Runnable refreshView;
+  private final @Nullable FileDesk files;
+  private final Log log;
+  private final Semaphore strangers = new Semaphore(MOST_STRANGERS);
+  private final Semaphore fileTurns = new Semaphore(FILE_TURNS, true);
+  private final LoadingCache<Long, Semaphore> turnsByDisk =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(() -> new Semaphore(TURNS_OF_A_WORKER, true)));
+
+  /** {@code refreshView} waits for the pool's latest view, or throws {@link ApiException}. */
+  public Desk(WorkerAuthority authority, Runnable refreshView, @Nullable FileDesk files, Log log) {
+    this.authority = authority;
+    this.refreshView = refreshView;
+    this.files = files;
+    this.log = log;
+  }
+
+  /** Call it on the channel's thread. */
+  public void serve(Channel channel) {
+    var line = new DeskLine(channel);
+    channel.pipeline().addLast(line);
+    try {
+      X509Certificate caller = PeerTls.certificateOf(channel);
+      Thread.ofVirtual().name("desk").start(() -> serve(line, caller));
+    } catch (CertificateException _) {
+      line.close();
+    }
+  }
+
+  private void serve(DeskLine line, X509Certificate caller) {
+    try (line) {
+      Credential worker = holderOf(caller);
+      if (worker == null) {
+        serveOnce(line, caller);
+      }
+      while (worker != null) {
+        serveNext(line, caller, worker);
+      }
+    } catch (IOException _) {
+      // The caller tries again.
+    } catch (RuntimeException e) {
+      log.sayRarely("desk", "dropped a worker's call: " + e);
+    }
+  }
+
+  private @Nullable Credential holderOf(X509Certificate caller) {
+    try {
+      return authority.vouchFor(caller);
+    } catch (CertificateException _) {
+      return null;
+    }
+  }
+
+  private void serveOnce(DeskLine line, X509Certificate caller) throws IOException {
+    if (strangers.tryAcquire()) {
+      try {
+        DeskCall call =
+            line.read(line.readLength(SMALL_BYTES, OF_STRANGER), DeskCall.class, OF_STRANGER);
+        line.write(answer(call, caller, null), OF_STRANGER);
+      } finally {
+        strangers.release();
+      }
+    }
+  }
+
+  private void serveNext(DeskLine line, X509Certificate caller, Credential worker)
+      throws IOException {
+    int length = line.readLength(MOST_BYTES, IDLE);
+    DeskCall small = length > SMALL_BYTES ? null : line.read(length, DeskCall.class, OF_TRANSFER);
+    if (small != null && !(small instanceof DeskCall.UseFiles)) {
+      line.write(answer(small, caller, worker), OF_TRANSFER);
+      return;
+    }
+    Semaphore own = turnsByDisk.getUnchecked(worker.disk());
+    own.acquireUninterruptibly();
+    fileTurns.acquireUninterruptibly();
+    try {
+      DeskCall call = small != null ? small : line.read(length, DeskCall.class, OF_TRANSFER);
+      line.write(answer(call, caller, worker), OF_TRANSFER);
+    } finally {
+      fileTurns.release();
+      own.release();
+    }
+  }
+
+  private DeskCall.Verdict answer(
+      DeskCall call, X509Certificate caller, @Nullable Credential worker) {
+    try {
+      try {
+        return grant(call, caller, worker);
+      } catch (RefusedWorkerException _) {
+        // A worker ends at a refusal, so that must rest on the latest view.
+        refreshView.run();
+        return grant(call, caller, worker);
+      }
+    } catch (ApiException e) {
+      return new DeskCall.Verdict(e.error(), null, null);
+    } catch (GeneralSecurityException e) {
+      return new DeskCall.Verdict(
+          new ApiError(ApiError.Code.UNAUTHORIZED, String.valueOf(e.getMessage())), null, null);
+    }
+  }
+
+  private DeskCall.Verdict grant(DeskCall call, X509Certificate caller, @Nullable Credential known)
+      throws GeneralSecurityException {
+    return switch (call) {
+      case DeskCall.Enrol(String token, byte[] key) ->
+          new DeskCall.Verdict(null, Pem.of(authority.enrol(token, key)), null);
+      case DeskCall.Renew(byte[] key) ->
+          new DeskCall.Verdict(
+              null, Pem.of(authority.issue(authority.vouchFor(caller), key)), null);
+      case DeskCall.UseFiles(FileCall use) -> {
+        Credential worker = known != null ? known : authority.vouchFor(caller);
+        var _ = authority.termsOf(worker);
+        if (authority.hasExpired(caller)) {
+          throw new ApiException(ApiError.Code.UNAVAILABLE, "the worker's certificate has expired");
+        }
+        yield new DeskCall.Verdict(
+            null,
+            null,
+            files == null
+                ? FileCall.Result.failed(FileCall.Hitch.AWAY, "a stable peer has no --file-store")
+                : files.serve(worker, use));
+      }
+    };
+  }
+}

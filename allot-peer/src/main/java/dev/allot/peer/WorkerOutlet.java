@@ -1,0 +1,237 @@
+package dev.allot.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import dev.allot.env.Address;
+import dev.allot.env.Contact;
+import dev.allot.env.Envelope;
+import dev.allot.env.Message;
+import dev.allot.env.Network;
+import dev.allot.env.PacketLoss;
+import dev.allot.env.PeerId;
+import dev.allot.env.Sealer;
+import dev.allot.lane.Lane;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.MembershipMessage.Briefing;
+import dev.allot.membership.message.MembershipMessage.ConfigStep;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.rpc.CallMessage;
+import dev.allot.task.Assignment;
+import dev.allot.task.AttemptToken;
+import dev.allot.task.WorkerMessage;
+import dev.allot.view.ConfigAmendment;
+import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
+import dev.allot.view.Revision;
+import dev.allot.view.View;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one way out to a worker that joined by token. It drops whatever is not allowed here by name,
+ * takes the pool's secrets out of a briefing, and opens those of a task, as that worker has no key.
+ */
+record WorkerOutlet(Network network, Supplier<@Nullable View> views, Sealer sealer)
+    implements Network {
+  @Override
+  public void send(Address to, Envelope envelope) {
+    if (!envelope.to().joinedByToken() || envelope.from().joinedByToken()) {
+      network.send(to, envelope);
+      return;
+    }
+    View view = views.get();
+    Message body = forWorker(envelope.body(), view == null ? null : view.member(envelope.to()));
+    if (body != null) {
+      network.send(to, new Envelope(envelope.from(), envelope.to(), body, envelope.pool()));
+    }
+  }
+
+  private @Nullable Message forWorker(Message message, @Nullable Member worker) {
+    return switch (message) {
+      case MembershipMessage.Invitation _,
+          MembershipMessage.Referral _,
+          MembershipMessage.Dismissed _,
+          MembershipMessage.NewerView _,
+          MembershipMessage.CheckedIn _,
+          MembershipMessage.PetitionReceipt _ ->
+          message;
+      // The sender's view may be ahead of the one that its router has.
+      case Briefing news -> censored(news);
+      default -> worker == null ? null : forMember(message, worker);
+    };
+  }
+
+  private @Nullable Message forMember(Message message, Member worker) {
+    return switch (message) {
+      case RoutingMessage.Relay relay -> {
+        Message body = relay.to().equals(worker.id()) ? forMember(relay.body(), worker) : null;
+        yield body == null
+            ? null
+            : new RoutingMessage.Relay(relay.from(), relay.to(), relay.hops(), body);
+      }
+      case WorkerMessage.Orders orders ->
+          new WorkerMessage.Orders(
+              orders.shard(),
+              opened(orders.shard(), orders.assignments(), worker),
+              orders.recorded(),
+              orders.checks(),
+              orders.renewals(),
+              orders.results());
+      case WorkerMessage.Notice notice ->
+          new WorkerMessage.Notice(
+              notice.shard(),
+              notice.upToClaim(),
+              opened(notice.shard(), notice.commands(), worker));
+      case WorkerMessage.Adoption _,
+          WorkerMessage.AskPrice _,
+          WorkerMessage.Reserve _,
+          WorkerMessage.Evict _,
+          WorkerMessage.Declined _,
+          RoutingMessage.Ping _,
+          RoutingMessage.Pong _,
+          RoutingMessage.Nudge _,
+          RoutingMessage.Nudged _,
+          ClockMessage.TellDate _,
+          MembershipMessage.Poll _,
+          CallMessage.ReadOutput _,
+          CallMessage.CountSignals _,
+          CallMessage.SignalRun _,
+          CallMessage.RequeueRun _,
+          CallMessage.EnterRun _,
+          CallMessage.ReadUse _,
+          CallMessage.ReadRevision _,
+          CallMessage.Drain _ ->
+          message;
+      default -> null;
+    };
+  }
+
+  /**
+   * Placement sends it no task of another lane. If it did, the worker would give the claim back.
+   */
+  private List<Assignment> opened(int shard, List<Assignment> assignments, Member worker) {
+    String lane = requireNonNull(worker.credential()).lane();
+    return assignments.stream()
+        .filter(each -> Lane.within(each.spec().lane(), lane))
+        .map(each -> each.withSpec(AttemptToken.opened(shard, each, sealer)))
+        .toList();
+  }
+
+  private static Briefing censored(Briefing news) {
+    return new Briefing(
+        news.pool(),
+        news.sinceEpoch(),
+        news.epoch(),
+        news.viewId(),
+        news.worker(),
+        news.keepers(),
+        news.owners(),
+        news.poolConfig() == null ? null : censored(news.poolConfig()),
+        news.configSteps().stream()
+            .map(
+                step ->
+                    new ConfigStep(
+                        step.epoch(),
+                        step.amendments().stream().flatMap(WorkerOutlet::censored).toList()))
+            .toList(),
+        news.holder());
+  }
+
+  private static PoolConfig censored(PoolConfig all) {
+    return new PoolConfig(
+        all.lanes(),
+        all.mint(),
+        "",
+        censored(all.tokens()),
+        all.revision(),
+        all.recentChanges(),
+        all.retentionMs(),
+        List.of(),
+        all.level(),
+        List.of(),
+        all.restores(),
+        all.hasFileStore(),
+        null,
+        digests(all.wrappedKeysOrNone()),
+        all.setbacks());
+  }
+
+  private static Stream<ConfigAmendment> censored(ConfigAmendment amendment) {
+    return switch (amendment) {
+      case ConfigAmendment.Minted _,
+          ConfigAmendment.Leap _,
+          ConfigAmendment.Recovered _,
+          ConfigAmendment.FileStoreTaken _ ->
+          Stream.of(amendment);
+      case ConfigAmendment.BackupRead _ -> Stream.of(new ConfigAmendment.FileStoreTaken());
+      case ConfigAmendment.Revised(long from, long id, Revision parts) ->
+          Stream.of(
+              new ConfigAmendment.Revised(
+                  from,
+                  id,
+                  new Revision(
+                      parts.lanes(),
+                      parts.tokens() == null ? null : censored(parts.tokens()),
+                      null,
+                      parts.retentionMs(),
+                      null,
+                      null,
+                      parts.level(),
+                      parts.restore(),
+                      List.of(),
+                      parts.setbacks())));
+      case ConfigAmendment.KeysWrapped(List<String> before, List<String> after) ->
+          Stream.of(new ConfigAmendment.KeysWrapped(digests(before), digests(after)));
+      case ConfigAmendment.CordonsMoved _,
+          ConfigAmendment.AuditNoted _,
+          ConfigAmendment.AuditArchived _,
+          ConfigAmendment.BackupSaved _,
+          ConfigAmendment.BackupsReleased _,
+          ConfigAmendment.MintRound _,
+          ConfigAmendment.Revise _ ->
+          Stream.empty();
+    };
+  }
+
+  /** A worker tells teams apart by their tokens' names and lanes, and checks their accounts. */
+  private static List<PoolConfig.TeamToken> censored(List<PoolConfig.TeamToken> tokens) {
+    return tokens.stream()
+        .filter(token -> !token.readOnly() && token.join() == null)
+        .map(
+            token ->
+                new PoolConfig.TeamToken(
+                    token.name(), token.lane(), "", true, null, token.account(), true, null))
+        .toList();
+  }
+
+  /** They tell the worker only that the pool's keys are changing, so that it renews. */
+  private static List<String> digests(List<String> wrappedKeys) {
+    return wrappedKeys.stream()
+        .map(key -> Hashing.sha256().hashUnencodedChars(key).toString())
+        .toList();
+  }
+
+  @Override
+  public void identify(PeerId self) {
+    network.identify(self);
+  }
+
+  @Override
+  public void warm(Contact to) {
+    network.warm(to);
+  }
+
+  @Override
+  public void probe(Contact to, Consumer<Boolean> running) {
+    network.probe(to, running);
+  }
+
+  @Override
+  public PacketLoss.Degree loss() {
+    return network.loss();
+  }
+}
