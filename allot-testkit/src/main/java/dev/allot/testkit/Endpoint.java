@@ -248,7 +248,10 @@ final class Endpoint implements Network {
     public void run() {
       Listener listener = requireNonNull(requireNonNull(to.endpoint()).listener);
       if (sender == null) {
-        listener.receive(envelope);
+        // No link to such a worker takes what is sent to whoever listens at its address.
+        if (to.credential() == null || !envelope.to().equals(PeerId.ANY)) {
+          listener.receive(envelope);
+        }
       } else {
         listener.receive(envelope, sender);
       }

@@ -1,4 +1,5 @@
 package dev.allot.shard.model;
+import dev.allot.env.Credential;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -74,7 +75,7 @@ public record Claim(
    * @param adopted an earlier incarnation started it, so it can never be given back
    */
   @Since(7)
-  public record Custody(long disk, @Nullable NodeId node, long era, boolean adopted) {}
+  public record Custody(long disk, @Nullable NodeId node, long era, boolean adopted, @Nullable Credential credential) {}
 
   /**
    * Since when a parked claim waits for its worker, by the pool's date.
@@ -168,7 +169,7 @@ public record Claim(
         attempts,
         allowanceMs,
         slots,
-        new Custody(member.disk(), member.node(), era, false),
+        new Custody(member.disk(), member.node(), era, false, member.credential()),
         null);
   }
 
@@ -180,7 +181,7 @@ public record Claim(
   public Claim adoptedBy(Member heir, long allowance) {
     List<PeerId> peers = new ArrayList<>(attempts);
     peers.set(peers.size() - 1, heir.id());
-    Custody next = new Custody(heir.disk(), heir.node(), requireNonNull(custody).era(), true);
+    Custody next = new Custody(heir.disk(), heir.node(), requireNonNull(custody).era(), true, heir.credential());
     return with(heir.id(), List.copyOf(peers), allowance, slots, next, null);
   }
 

@@ -1,4 +1,5 @@
 package dev.allot.shard.state;
+import dev.allot.view.JoinTokens;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -128,6 +129,7 @@ public final class ShardState {
   private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
   private List<PoolConfig.TeamToken> joinTokens = List.of();
+ private JoinTokens credentials = JoinTokens.NONE;
   private Consumer<TaskQueue> onStopped = _ -> {};
   private Consumer<TaskQueue> onForgottenCancel = _ -> {};
   private Consumer<Claim> onNewTimeLimit = _ -> {};
@@ -163,6 +165,7 @@ public final class ShardState {
     List<PoolConfig.TeamToken> joining = poolConfig.joinTokens();
     if (!joining.equals(joinTokens)) {
       joinTokens = joining;
+ credentials = credentials.following(poolConfig);
       for (LanePart lanePart : laneParts.values()) {
         lanePart.fenceBy(lanes, joinTokens);
         changed(lanePart);
@@ -267,8 +270,7 @@ public final class ShardState {
   public long patienceMs(Claim claim, long ranMs) {
     Claim.Custody custody = claim.custody();
     if (custody == null
-        || hasGoneBackAfter(custody.era())
-        || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
+        || hasGoneBackAfter(custody.era()) || (custody.credential() != null && credentials.termsOf(custody.credential()) == null) || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
       return 0;
     }
     return Math.min(ranMs, lanes.lostAfterMsOf(queueOf(claim.task()).key().lane()));

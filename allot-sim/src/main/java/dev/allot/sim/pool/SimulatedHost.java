@@ -1,4 +1,5 @@
 package dev.allot.sim.pool;
+import dev.allot.env.Credential;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -41,7 +42,9 @@ public final class SimulatedHost {
   private @Nullable String ownUrl;
   private NodeId node;
   private @Nullable Address advertised;
-  private boolean hibernating;
+  private @Nullable Supplier<Credential> issuer;
+ private Supplier<SimulatedHost> inItsPlace = () -> this;
+private boolean hibernating;
   private Supplier<Release> release = () -> Release.OWN;
   private boolean leftWithLeave;
   private int starts;
@@ -149,7 +152,16 @@ public final class SimulatedHost {
     return starts;
   }
 
+  /** From its next start it joins with a credential from there, and a new one for each new disk. */
+  void joinByToken(Supplier<Credential> issuer, Supplier<SimulatedHost> inItsPlace) {
+    this.issuer = issuer;
+    this.inItsPlace = inItsPlace;
+  }
+
   void start(List<Address> join) {
+    if (issuer != null && (machine.credential() == null || machine.disk().file(FolderState.FILE) == null)) {
+      machine.setCredential(issuer.get());
+    }
     this.join = join;
     PeerConfig config =
         new PeerConfig(
@@ -219,7 +231,9 @@ public final class SimulatedHost {
 
   /** Makes a call over the network. No split stands between a client and a peer. */
   public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
-    world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> arrive(call, answer));
+    // A worker that joined by token serves no API, so a client goes on to its next peer.
+ SimulatedHost called = machine.credential() == null ? this : inItsPlace.get();
+ world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> called.arrive(call, answer));
   }
 
   private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {

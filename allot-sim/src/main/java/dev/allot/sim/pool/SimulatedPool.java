@@ -1,4 +1,8 @@
 package dev.allot.sim.pool;
+import dev.allot.env.Credential;
+import dev.allot.view.JoinTerms;
+import dev.allot.api.Token;
+import dev.allot.api.WorkerBounds;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -131,6 +135,27 @@ public final class SimulatedPool {
         await(() -> hosts.stream().allMatch(SimulatedHost::ready), FORMING_LIMIT_MS),
         "not every peer had joined after %s ms",
         FORMING_LIMIT_MS);
+  }
+
+  /** Makes a join token, whose name stands in for its hash. */
+  public Token addJoinToken(String name, String lane, WorkerBounds bounds) {
+    List<Token> made = new ArrayList<>();
+    var terms = new JoinTerms(bounds, "authority of " + name, "key of " + name, List.of());
+    Reply<Token> answer = Reply.of(made::add, error -> { throw new IllegalStateException("no join token: " + error.message()); });
+    stableHosts().getFirst().call((api, reply) -> api.addJoinToken(new Token(name, lane, null), name, terms, reply), answer);
+    checkState(world.runUntil(() -> !made.isEmpty(), FORMING_LIMIT_MS), "no join token was made");
+    return made.getFirst();
+  }
+
+  /** From its next start, this worker has a credential of that token in place of the pool key. */
+  public void joinByToken(SimulatedHost host, Token token) {
+    long serial = JoinTerms.serialOf(token.name());
+    host.joinByToken(
+        () -> new Credential(token.name(), serial, token.lane(), random.nextLong(1, Long.MAX_VALUE)),
+        () -> {
+          List<SimulatedHost> ready = stableHosts().stream().filter(SimulatedHost::ready).toList();
+          return ready.isEmpty() ? host(0) : ready.get(host.machine().index() % ready.size());
+        });
   }
 
   /** Like {@link World#runUntil}, for a condition too costly to test after every event. */

@@ -1,4 +1,5 @@
 package dev.allot.sim.swarm;
+import dev.allot.view.JoinTerms;
 
 import static dev.allot.sim.check.Promise.PROGRESS;
 
@@ -239,6 +240,9 @@ public final class Trial {
       fleet.rent();
     }
     pool.form(scenario.lanes().toTree(), scenario.shards());
+    if (fleet != null && upgrades == null && new SplittableRandom(seed * JoinTerms.class.getName().hashCode()).nextBoolean()) {
+      fleet.handOutToken();
+    }
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
     FeedSubscriber feed = new FeedSubscriber(pool, null, tasks::fed);
     feed.read();

@@ -1,4 +1,8 @@
 package dev.allot.sim.swarm;
+import java.util.Map;
+import dev.allot.api.Token;
+import java.util.TreeMap;
+import dev.allot.api.WorkerBounds;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +26,24 @@ record WorkerFaults(SimulatedPool pool, ViewCheck views, List<Workload.Group> mo
     int count =
         Math.min(dice.logBetween(1, MOST_WORKERS), Math.max(0, MOST_WORKERS - workers().size()));
     return Stream.generate(() -> pool.add(dice.oneOf(models).asWorkerOnly())).limit(count).toList();
+  }
+
+  /** Restarts most workers with a join token, which those yet to come get too. */
+  void handOutToken() {
+    List<String> labels = models.stream().flatMap(model -> model.labels().stream()).distinct().toList();
+    Map<String, Integer> devices = new TreeMap<>();
+    models.forEach(model -> model.deviceNames().forEach((kind, names) -> devices.merge(kind, names.size(), Math::max)));
+    Token token = pool.addJoinToken("fleet", "", new WorkerBounds(labels, null, devices));
+    pool.forEveryHost(
+        host -> {
+          if (host.group().workerOnly() && dice.chance(0.8)) {
+            pool.joinByToken(host, token);
+            if (host.machine().running()) {
+              host.machine().crash();
+              pool.start(host);
+            }
+          }
+        });
   }
 
   /** One that may strike beside any other fault. */

@@ -25,7 +25,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "keys",
     description =
-        "Ask every peer which pool keys it has. Fails unless all have the same, and those of --key.")
+        "Ask every peer with a --key which pool keys it has. Fails unless all have the same, and those of --key.")
 public final class KeysCommand extends Subcommand {
   private static final int PEERS_AT_ONCE = 32;
   private static final int MAX_NAMED = 5;
@@ -39,7 +39,7 @@ public final class KeysCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Map<List<String>, List<Answer>> byKeys =
-        connection.open(host(), key.file).peers().peers().stream()
+        connection.open(host(), key.file).peers().peers().stream().filter(peer -> peer.joinToken() == null)
             .gather(Gatherers.mapConcurrent(PEERS_AT_ONCE, this::ask))
             .collect(groupingBy(Answer::keys, LinkedHashMap::new, Collectors.toList()));
     print(byKeys);

@@ -1,0 +1,300 @@
+package dev.allot.sim.stories;
+import dev.allot.env.Address;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Amendment;
+import dev.allot.view.Ancestry;
+import dev.allot.api.ApiError;
+import java.util.ArrayList;
+import dev.allot.task.Assignment;
+import dev.allot.rpc.CallMessage;
+import java.util.function.Consumer;
+import dev.allot.env.Credential;
+import dev.allot.env.Envelope;
+import dev.allot.api.Explanation;
+import dev.allot.testkit.Fabric;
+import dev.allot.lane.LaneTree;
+import dev.allot.api.LedgerReport;
+import java.util.List;
+import dev.allot.testkit.Machine;
+import java.util.Map;
+import dev.allot.view.Member;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.env.Message;
+import dev.allot.testkit.Observer;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.allot.peer.Peer;
+import dev.allot.env.PeerId;
+import dev.allot.membership.message.Petition;
+import dev.allot.gateway.PoolApi;
+import dev.allot.view.PoolConfig;
+import dev.allot.api.PoolStatus;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.api.Revocation;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.sim.pool.SimulatedHost;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import dev.allot.api.Task;
+import dev.allot.task.TaskRef;
+import dev.allot.api.TaskRequest;
+import org.junit.jupiter.api.Test;
+import dev.allot.api.Token;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.allot.view.View;
+import dev.allot.peer.Wire;
+import dev.allot.api.WorkerBounds;
+import dev.allot.task.WorkerMessage;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.allot.sim.stories.Stage.assertFails;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static dev.allot.sim.stories.Stage.sleep;
+
+/** Two workers have joined by token. The second is for the lane `rented`, and has been stolen. */
+class JoinTokenStoriesTest {
+  private static final WorkerBounds BOUNDS = new WorkerBounds(List.of("far"), 4, Map.of());
+
+  private final Stage stage = new Stage(2, Map.of("own", lane(1), "rented", lane(1)), peers(5, 0));
+  private final Token fleet = stage.pool.addJoinToken("fleet", "rented", BOUNDS);
+  private final SimulatedHost honest = join(stage.pool.addJoinToken("office", "own", BOUNDS), 2);
+  private final SimulatedHost thief = join(fleet, 2);
+
+  private SimulatedHost join(Token token, int slots, String... labels) {
+    SimulatedHost host = stage.pool.add(peers(1, slots, labels).asWorkerOnly());
+    stage.pool.joinByToken(host, token);
+    stage.pool.start(host);
+    stage.world.runForMs(2_000);
+    return host;
+  }
+
+  @Test
+  void aWorkerRunsOnlyTheTasksOfItsTokensLane() {
+    List<String> ids = new ArrayList<>(stage.submit(200, sleep("own", 100)));
+    ids.addAll(stage.submit(20, sleep("rented", 100)));
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.runs(_ -> true)).allMatch(run -> run.machine().equals(thief.machine()) == run.request().lane().equals("rented"));
+  }
+
+  @Test
+  void aTaskThatWaitedBeforeItsLaneHadATokenRunsOnItsFirstWorker() {
+    stage.<Revocation>call((api, reply) -> api.revokeToken("fleet", reply));
+    String id = stage.submit(1, sleep("rented", 100)).getFirst();
+    stage.world.runForMs(5_000);
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).toString()).contains("a token for another lane");
+
+    join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aWorkerThatClaimsMoreThanItsTokenAllowsIsToldWhy() {
+    List<String> said = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void log(Machine machine, String event) {
+            said.add(event);
+          }
+        });
+    List<SimulatedHost> greedy = List.of(join(fleet, 5), join(fleet, 1, "ssd"));
+    stage.world.runForMs(15_000);
+
+    assertThat(greedy).noneMatch(SimulatedHost::ready);
+    assertThat(String.join(" ", said)).contains("it has 5 slots, and its join token allows 4", "the label ssd");
+  }
+
+  @Test
+  void aJoinTokenOpensNoCall() {
+    assertFails(() -> stage.<PoolStatus>as("fleet", PoolApi::status), ApiError.Code.UNAUTHORIZED);
+  }
+
+  @Test
+  void aWorkerIsToldNoHashNoKeyAndNoAuditEntry() {
+    stage.<Token>call((api, reply) -> api.addToken(new Token("ann", "own", null, null, null, "ann"), "hash of ann", reply));
+    stage.<Revocation>call((api, reply) -> api.replaceAdminToken("hash of admin", reply));
+    SimulatedHost later = join(fleet, 1);
+
+    for (SimulatedHost host : List.of(thief, later)) {
+      PoolConfig told = requireNonNull(requireNonNull(host.peer()).view()).poolConfig();
+      assertThat(told.revision()).isEqualTo(stage.view().poolConfig().revision());
+      assertThat(told.tokens()).map(PoolConfig.TeamToken::account).containsExactly("ann");
+      assertThat(told.audit()).isEmpty();
+      assertThat(told.toString()).doesNotContain("hash of", "key of", "0".repeat(64));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedWorkerIsOutAtOnceAndItsTaskRunsElsewhere(boolean wholeToken) {
+    String id = stage.submit(1, sleep("rented", 600_000)).getFirst();
+    stage.world.runForMs(100_000);
+    SimulatedHost other = join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
+
+    if (wholeToken) {
+      stage.<Revocation>call((api, reply) -> api.revokeToken("fleet", reply));
+    } else {
+      stage.<List<String>>call((api, reply) -> api.revokeWorker(thief.name(), reply));
+    }
+    assertThat(stage.view().member(idOf(thief))).isNull();
+    thief.machine().crash();
+    stage.pool.start(thief);
+    stage.world.runForMs(10_000);
+
+    assertThat(thief.ready()).isFalse();
+    assertThat(stage.task(id).host()).isEqualTo(other.name());
+    assertThat(stage.task(id).attempts()).isEqualTo(2);
+  }
+
+  @Test
+  void aLongRunIsAdoptedAfterACutAndNotByAnotherCredential() {
+    String id = stage.submit(1, sleep("rented", 200_000).toBuilder().atMostOnce(true).build()).getFirst();
+    stage.world.runForMs(100_000);
+    Fabric.Split cut = stage.world.network().split(List.of(thief.machine()));
+    stage.world.runForMs(40_000);
+    SimulatedHost rival = stage.pool.add(thief.group());
+    rival.takeNodeIdOf(thief);
+    stage.pool.joinByToken(rival, fleet);
+    stage.pool.start(rival);
+    stage.world.runForMs(10_000);
+    cut.heal();
+    stage.world.runForMs(150_000);
+
+    assertThat(rival.ready()).isTrue();
+    assertThat(stage.task(id)).matches(task -> task.state() == Task.State.SUCCEEDED && task.attempts() == 1);
+  }
+
+  @Test
+  void aWorkerIsChargedNoMoreThanItsClaimAllows() {
+    List<Assignment> given = new ArrayList<>();
+    int[] shard = {0};
+    watchOrders(orders -> orders.assignments().forEach(each -> { given.add(each); shard[0] = orders.shard(); }));
+    String id = stage.submit(1, sleep("rented", 600_000)).getFirst();
+    stage.world.runForMs(5_000);
+    Assignment own = given.getFirst();
+    var lie = new Outcome(own.task(), own.claim(), Outcome.Kind.RAN, 0, "", null, 1, 2, Long.MAX_VALUE / 2, "", 0, 0, 0, null, null, null, null, null, null, null);
+
+    forge(idOf(thief), new OwnerMessage.Report(shard[0], List.of(lie), List.of(), null, List.of()));
+    stage.world.runForMs(1_000);
+
+    assertThat(resultOf(stage.task(id)).chargedMs()).isLessThan(120_000);
+  }
+
+  @Test
+  @Tag("sweep")
+  void noKindOfMessageHarmsThePoolOrTellsASecret() {
+    List<Assignment> given = new ArrayList<>();
+    watchOrders(orders -> given.addAll(orders.assignments()));
+    List<String> told = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.to().joinedByToken() && !envelope.to().equals(idOf(honest))) {
+              told.add(envelope.toString());
+            }
+          }
+        });
+    TaskRequest secret = sleep("own", 3_600_000).withKey("the secret").toBuilder().atMostOnce(true).build();
+    String victim = stage.submit(List.of(secret)).getFirst();
+    stage.world.runForMs(70_000);
+    Assignment ofVictim = given.getFirst();
+    View before = stage.view();
+    List<Member> others = before.members().stream().filter(peer -> !peer.id().equals(idOf(thief))).toList();
+
+    var random = new SplittableRandom(1);
+    List<Class<?>> kinds = Stream.concat(Wire.FAMILIES.stream(), Stream.of(Petition.class, Amendment.class, Request.class, Response.class)).flatMap(Forger::kindsOf).toList();
+    for (Class<?> kind : kinds) {
+      // It may have resigned, or have ended its own tasks.
+      if (!thief.ready() || !requireNonNull(stage.view().member(idOf(thief))).takesTasks()) {
+        thief.machine().crash();
+        stage.pool.start(thief);
+        assertThat(stage.pool.await(thief::ready, 60_000)).isTrue();
+      }
+      stage.submit(1, sleep("rented", 1_000));
+      stage.world.runForMs(100);
+      View view = stage.view();
+      PeerId self = idOf(thief);
+      Assignment own = given.getLast();
+      var forger =
+          new Forger(
+              random,
+              Map.of(
+                  PeerId.class, List.of(self, self, idOf(honest), view.shards().set(0).owner()),
+                  Address.class, List.of(thief.machine().address()),
+                  Member.class, List.copyOf(view.members()),
+                  TaskRef.class, List.of(ofVictim.task(), own.task()),
+                  Long.class, List.of(ofVictim.claim(), own.claim(), view.epoch(), view.pool(), view.poolConfig().revision()),
+                  Ancestry.class, List.of(((AgreedView) view).ancestry()),
+                  AgreedView.class, List.of(view),
+                  LaneTree.class, List.of(view.poolConfig().lanes())));
+      for (int i = 0; i < (OwnerMessage.class.isAssignableFrom(kind) ? 3_000 : 40); i++) {
+        Message message = carrying(forger.make(kind), view);
+        PeerId claimed = i % 4 == 3 ? forger.oneOf(others).id() : self;
+        forge(claimed, message);
+        forge(self, new RoutingMessage.Relay(claimed, forger.oneOf(others).id(), 1, message));
+      }
+      stage.world.runForMs(500);
+
+      View after = stage.view();
+      assertThat(after.members()).as("after %s", kind).containsAll(others);
+      assertThat(after.poolConfig().revision()).as("after %s", kind).isEqualTo(before.poolConfig().revision());
+      assertThat(after.shards()).as("after %s", kind).isEqualTo(before.shards());
+      assertThat(stage.task(victim)).as("after %s", kind).matches(task -> task.state() == Task.State.RUNNING && task.attempts() == 1);
+    }
+
+    assertThat(told).isNotEmpty().noneMatch(text -> Stream.of("the secret", "0".repeat(64), "key of").anyMatch(text::contains));
+    String next = stage.submit(1, sleep("own", 100)).getFirst();
+    stage.world.runForMs(1_000);
+    assertThat(stage.task(next).state()).isEqualTo(Task.State.SUCCEEDED);
+    LedgerReport ledger = stage.call(PoolApi::ledger);
+    assertThat(ledger.spentMs() + ledger.heldMs()).isEqualTo(ledger.mintedMs());
+  }
+
+  private Message carrying(Object forged, View view) {
+    return switch (forged) {
+      case Message message -> message;
+      case Amendment amendment -> carrying(new Petition.Amend(amendment), view);
+      case Petition petition ->
+          new MembershipMessage.Petitions(view.pool(), ((AgreedView) view).ancestry(), view.epoch(), thief.machine().address(), 0, List.of(petition));
+      case Request request -> new CallMessage.Call(1, view.epoch(), 0, request);
+      default -> new CallMessage.Answer(1, (Response) forged);
+    };
+  }
+
+  /** To every other peer, on a link that the thief's certificate has opened. */
+  private void forge(PeerId from, Message message) {
+    Credential credential = requireNonNull(thief.machine().credential());
+    for (SimulatedHost host : stage.pool.hosts()) {
+      if (!host.equals(thief)) {
+        Peer peer = requireNonNull(host.peer());
+        host.machine().run(() -> peer.receive(new Envelope(from, peer.id(), message), credential));
+      }
+    }
+  }
+
+  private void watchOrders(Consumer<WorkerMessage.Orders> onOrders) {
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof WorkerMessage.Orders orders) {
+              onOrders.accept(orders);
+            }
+          }
+        });
+  }
+
+  private static PeerId idOf(SimulatedHost host) {
+    return requireNonNull(host.peer()).id();
+  }
+}
