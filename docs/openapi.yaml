@@ -727,7 +727,8 @@ paths:
               required: [name]
               properties:
                 name: {type: string}
-                lane: {type: string, description: "Only a read-only token may have none, and then sees the whole pool."}
+                lane: {type: string, description: "A read-only token or a join token may have none, and is then for the whole pool."}
+                worker: {$ref: "#/components/schemas/WorkerBounds"}
                 read_only: {type: boolean, description: It can neither submit nor cancel.}
                 expires_in: {type: string, description: "How long it lasts, such as `90d`; for good if left out."}
                 account: {type: string, description: "The Unix account that its tasks run under, on peers that allow it."}
@@ -754,6 +755,53 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Revocation"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/workers/{peer}:
+    delete:
+      operationId: revokeWorker
+      summary: Shut out a worker that joined by token.
+      parameters:
+        - $ref: "#/components/parameters/revision"
+        - name: peer
+          in: path
+          required: true
+          description: Its id or address, or a host for all its workers.
+          schema: {type: string}
+      responses:
+        "200":
+          description: Its credential has ended.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [join_tokens]
+                properties:
+                  join_tokens: {type: array, items: {type: string}, description: Those that the workers joined with.}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/workers/{peer}/drain:
+    post:
+      operationId: drainWorker
+      summary: Drain a worker that joined by token, and so serves no API.
+      parameters:
+        - name: peer
+          in: path
+          required: true
+          description: Its id, address or host.
+          schema: {type: string}
+        - name: within
+          in: query
+          description: It is gone by then, such as `30s`.
+          schema: {type: string}
+      responses:
+        "200":
+          description: It has begun to drain.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [message]
+                properties:
+                  message: {type: string}
         default: {$ref: "#/components/responses/Failure"}
   /v1/admin-token:
     post:
@@ -1717,6 +1765,7 @@ components:
         worker_only: {type: boolean, description: It holds no shard and no vote.}
         restarted_at_ms: {type: integer, format: int64, description: "When it joined, if it is a new process that followed a request to stop or restart."}
         memory_mb: {type: integer, format: int64, description: What its tasks may use in all.}
+        join_token: {type: string, description: "The name of the token that it joined with; left out if it has the pool key."}
     LedgerReport:
       type: object
       required: [minted_ms, spent_ms, held_ms, lanes, holders]
@@ -2057,6 +2106,15 @@ components:
         read_only: {type: boolean}
         expires_at_ms: {type: integer}
         account: {type: string, description: The Unix account that its tasks run under.}
+        worker: {$ref: "#/components/schemas/WorkerBounds"}
+    WorkerBounds:
+      type: object
+      description: Makes a token a join token, which opens no call. It is the most that a worker may claim to be.
+      additionalProperties: false
+      properties:
+        labels: {type: array, items: {type: string}, description: None if left out.}
+        slots: {type: integer, minimum: 1, maximum: 10000, description: Any number if left out.}
+        devices: {type: object, additionalProperties: {type: integer}, description: How many of each kind; none if left out.}
     StopRequest:
       type: object
       properties:

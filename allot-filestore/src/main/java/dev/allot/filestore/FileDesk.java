@@ -128,8 +128,10 @@ public final class FileDesk {
               depots.apply(readable(worker, of, set).lane).sizeOfSet(set),
               List.of(),
               List.of());
-      case FileCall.FindStandIn(ForAttempt of, String set) ->
-          Result.of(Stream.ofNullable(standInFor(readable(worker, of, set), set)).toList());
+      case FileCall.FindStandIn(ForAttempt of, String set) -> {
+        String other = standInFor(readable(worker, of, set), set);
+        yield Result.of(other == null ? List.<String>of() : List.of(other));
+      }
       case FileCall.GetSet(ForAttempt of, String set) ->
           Result.of(depots.apply(readable(worker, of, set).lane).set(set));
       case FileCall.GetPiece(ForAttempt of, String set, String piece) -> {

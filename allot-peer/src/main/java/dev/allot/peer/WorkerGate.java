@@ -100,7 +100,7 @@ final class WorkerGate {
       case CheckIn checkIn -> onlyIf(isOwn(checkIn.replyTo(), self), checkIn);
       case FetchView fetch -> onlyIf(fetch.workerOnly() && isOwn(fetch.replyTo(), self), fetch);
       case Petitions batch -> isOwn(batch.replyTo(), self) ? petitions(batch, self, view) : null;
-      default -> self == null ? null : ofMember(self, message, view);
+      default -> self == null ? null : ofMember(self, message);
     };
   }
 
@@ -109,7 +109,7 @@ final class WorkerGate {
     return self == null || self.address().equals(replyTo);
   }
 
-  private @Nullable Message ofMember(Member self, Message message, View view) {
+  private @Nullable Message ofMember(Member self, Message message) {
     return switch (message) {
       case RoutingMessage.Relay relay -> {
         boolean sound =

@@ -2,7 +2,6 @@ package dev.allot.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hashing;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.Envelope;
@@ -20,15 +19,12 @@ import dev.allot.rpc.CallMessage;
 import dev.allot.task.Assignment;
 import dev.allot.task.AttemptToken;
 import dev.allot.task.WorkerMessage;
-import dev.allot.view.ConfigAmendment;
+import dev.allot.view.Censor;
 import dev.allot.view.Member;
-import dev.allot.view.PoolConfig;
-import dev.allot.view.Revision;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,89 +126,15 @@ record WorkerOutlet(Network network, Supplier<@Nullable View> views, Sealer seal
         news.worker(),
         news.keepers(),
         news.owners(),
-        news.poolConfig() == null ? null : censored(news.poolConfig()),
+        news.poolConfig() == null ? null : Censor.censored(news.poolConfig()),
         news.configSteps().stream()
             .map(
                 step ->
                     new ConfigStep(
                         step.epoch(),
-                        step.amendments().stream().flatMap(WorkerOutlet::censored).toList()))
+                        step.amendments().stream().flatMap(Censor::censored).toList()))
             .toList(),
         news.holder());
-  }
-
-  private static PoolConfig censored(PoolConfig all) {
-    return new PoolConfig(
-        all.lanes(),
-        all.mint(),
-        "",
-        censored(all.tokens()),
-        all.revision(),
-        all.recentChanges(),
-        all.retentionMs(),
-        List.of(),
-        all.level(),
-        List.of(),
-        all.restores(),
-        all.hasFileStore(),
-        null,
-        digests(all.wrappedKeysOrNone()),
-        all.setbacks());
-  }
-
-  private static Stream<ConfigAmendment> censored(ConfigAmendment amendment) {
-    return switch (amendment) {
-      case ConfigAmendment.Minted _,
-          ConfigAmendment.Leap _,
-          ConfigAmendment.Recovered _,
-          ConfigAmendment.FileStoreTaken _ ->
-          Stream.of(amendment);
-      case ConfigAmendment.BackupRead _ -> Stream.of(new ConfigAmendment.FileStoreTaken());
-      case ConfigAmendment.Revised(long from, long id, Revision parts) ->
-          Stream.of(
-              new ConfigAmendment.Revised(
-                  from,
-                  id,
-                  new Revision(
-                      parts.lanes(),
-                      parts.tokens() == null ? null : censored(parts.tokens()),
-                      null,
-                      parts.retentionMs(),
-                      null,
-                      null,
-                      parts.level(),
-                      parts.restore(),
-                      List.of(),
-                      parts.setbacks())));
-      case ConfigAmendment.KeysWrapped(List<String> before, List<String> after) ->
-          Stream.of(new ConfigAmendment.KeysWrapped(digests(before), digests(after)));
-      case ConfigAmendment.CordonsMoved _,
-          ConfigAmendment.AuditNoted _,
-          ConfigAmendment.AuditArchived _,
-          ConfigAmendment.BackupSaved _,
-          ConfigAmendment.BackupsReleased _,
-          ConfigAmendment.MintRound _,
-          ConfigAmendment.Revise _ ->
-          Stream.empty();
-    };
-  }
-
-  /** A worker tells teams apart by their tokens' names and lanes, and checks their accounts. */
-  private static List<PoolConfig.TeamToken> censored(List<PoolConfig.TeamToken> tokens) {
-    return tokens.stream()
-        .filter(token -> !token.readOnly() && token.join() == null)
-        .map(
-            token ->
-                new PoolConfig.TeamToken(
-                    token.name(), token.lane(), "", true, null, token.account(), true, null))
-        .toList();
-  }
-
-  /** They tell the worker only that the pool's keys are changing, so that it renews. */
-  private static List<String> digests(List<String> wrappedKeys) {
-    return wrappedKeys.stream()
-        .map(key -> Hashing.sha256().hashUnencodedChars(key).toString())
-        .toList();
   }
 
   @Override

@@ -1,11 +1,11 @@
 package dev.allot.shard.model;
-import dev.allot.env.Credential;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Attempt;
 import dev.allot.api.Since;
+import dev.allot.env.Credential;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.task.TaskRef;
@@ -75,7 +75,12 @@ public record Claim(
    * @param adopted an earlier incarnation started it, so it can never be given back
    */
   @Since(7)
-  public record Custody(long disk, @Nullable NodeId node, long era, boolean adopted, @Nullable Credential credential) {}
+  public record Custody(
+      long disk,
+      @Nullable NodeId node,
+      long era,
+      boolean adopted,
+      @Nullable Credential credential) {}
 
   /**
    * Since when a parked claim waits for its worker, by the pool's date.
@@ -181,7 +186,9 @@ public record Claim(
   public Claim adoptedBy(Member heir, long allowance) {
     List<PeerId> peers = new ArrayList<>(attempts);
     peers.set(peers.size() - 1, heir.id());
-    Custody next = new Custody(heir.disk(), heir.node(), requireNonNull(custody).era(), true, heir.credential());
+    Custody next =
+        new Custody(
+            heir.disk(), heir.node(), requireNonNull(custody).era(), true, heir.credential());
     return with(heir.id(), List.copyOf(peers), allowance, slots, next, null);
   }
 

@@ -1,5 +1,4 @@
 package dev.allot.shard.state;
-import dev.allot.view.JoinTokens;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -26,6 +25,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
+import dev.allot.view.JoinTokens;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Setbacks;
@@ -129,7 +129,7 @@ public final class ShardState {
   private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
   private List<PoolConfig.TeamToken> joinTokens = List.of();
- private JoinTokens credentials = JoinTokens.NONE;
+  private JoinTokens credentials = JoinTokens.NONE;
   private Consumer<TaskQueue> onStopped = _ -> {};
   private Consumer<TaskQueue> onForgottenCancel = _ -> {};
   private Consumer<Claim> onNewTimeLimit = _ -> {};
@@ -165,7 +165,7 @@ public final class ShardState {
     List<PoolConfig.TeamToken> joining = poolConfig.joinTokens();
     if (!joining.equals(joinTokens)) {
       joinTokens = joining;
- credentials = credentials.following(poolConfig);
+      credentials = credentials.following(poolConfig);
       for (LanePart lanePart : laneParts.values()) {
         lanePart.fenceBy(lanes, joinTokens);
         changed(lanePart);
@@ -270,7 +270,9 @@ public final class ShardState {
   public long patienceMs(Claim claim, long ranMs) {
     Claim.Custody custody = claim.custody();
     if (custody == null
-        || hasGoneBackAfter(custody.era()) || (custody.credential() != null && credentials.termsOf(custody.credential()) == null) || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
+        || hasGoneBackAfter(custody.era())
+        || (custody.credential() != null && credentials.termsOf(custody.credential()) == null)
+        || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
       return 0;
     }
     return Math.min(ranMs, lanes.lostAfterMsOf(queueOf(claim.task()).key().lane()));

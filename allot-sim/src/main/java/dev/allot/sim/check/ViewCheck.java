@@ -12,6 +12,7 @@ import dev.allot.membership.rules.Quorums;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;
+import dev.allot.view.Censor;
 import dev.allot.view.Decree;
 import dev.allot.view.Excerpt;
 import dev.allot.view.Member;
@@ -86,7 +87,10 @@ public final class ViewCheck implements Observer {
       AgreedView whole = requireNonNull(views.get(view.epoch()));
       Promise.AGREEMENT.require(
           Excerpt.of(whole).equals(Excerpt.of(view))
-              && whole.poolConfig().equals(view.poolConfig())
+              && (machine.credential() == null
+                      ? whole.poolConfig()
+                      : Censor.censored(whole.poolConfig()))
+                  .equals(view.poolConfig())
               && view.members().stream()
                   .allMatch(member -> member.equals(whole.member(member.id()))),
           "%s has a wrong excerpt of epoch %d",

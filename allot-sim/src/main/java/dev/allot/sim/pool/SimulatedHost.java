@@ -1,5 +1,4 @@
 package dev.allot.sim.pool;
-import dev.allot.env.Credential;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.env.Address;
+import dev.allot.env.Credential;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.Release;
@@ -43,8 +43,8 @@ public final class SimulatedHost {
   private NodeId node;
   private @Nullable Address advertised;
   private @Nullable Supplier<Credential> issuer;
- private Supplier<SimulatedHost> inItsPlace = () -> this;
-private boolean hibernating;
+  private Supplier<SimulatedHost> inItsPlace = () -> this;
+  private boolean hibernating;
   private Supplier<Release> release = () -> Release.OWN;
   private boolean leftWithLeave;
   private int starts;
@@ -159,7 +159,8 @@ private boolean hibernating;
   }
 
   void start(List<Address> join) {
-    if (issuer != null && (machine.credential() == null || machine.disk().file(FolderState.FILE) == null)) {
+    if (issuer != null
+        && (machine.credential() == null || machine.disk().file(FolderState.FILE) == null)) {
       machine.setCredential(issuer.get());
     }
     this.join = join;
@@ -232,8 +233,8 @@ private boolean hibernating;
   /** Makes a call over the network. No split stands between a client and a peer. */
   public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
     // A worker that joined by token serves no API, so a client goes on to its next peer.
- SimulatedHost called = machine.credential() == null ? this : inItsPlace.get();
- world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> called.arrive(call, answer));
+    SimulatedHost called = machine.credential() == null ? this : inItsPlace.get();
+    world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> called.arrive(call, answer));
   }
 
   private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {

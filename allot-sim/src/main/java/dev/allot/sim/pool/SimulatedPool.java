@@ -1,17 +1,17 @@
 package dev.allot.sim.pool;
-import dev.allot.env.Credential;
-import dev.allot.view.JoinTerms;
-import dev.allot.api.Token;
-import dev.allot.api.WorkerBounds;
 
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.Reply;
+import dev.allot.api.Token;
+import dev.allot.api.WorkerBounds;
+import dev.allot.env.Credential;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.World;
+import dev.allot.view.JoinTerms;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -141,8 +141,17 @@ public final class SimulatedPool {
   public Token addJoinToken(String name, String lane, WorkerBounds bounds) {
     List<Token> made = new ArrayList<>();
     var terms = new JoinTerms(bounds, "authority of " + name, "key of " + name, List.of());
-    Reply<Token> answer = Reply.of(made::add, error -> { throw new IllegalStateException("no join token: " + error.message()); });
-    stableHosts().getFirst().call((api, reply) -> api.addJoinToken(new Token(name, lane, null), name, terms, reply), answer);
+    Reply<Token> answer =
+        Reply.of(
+            made::add,
+            error -> {
+              throw new IllegalStateException("no join token: " + error.message());
+            });
+    stableHosts()
+        .getFirst()
+        .call(
+            (api, reply) -> api.addJoinToken(new Token(name, lane, null), name, terms, reply),
+            answer);
     checkState(world.runUntil(() -> !made.isEmpty(), FORMING_LIMIT_MS), "no join token was made");
     return made.getFirst();
   }
@@ -151,7 +160,8 @@ public final class SimulatedPool {
   public void joinByToken(SimulatedHost host, Token token) {
     long serial = JoinTerms.serialOf(token.name());
     host.joinByToken(
-        () -> new Credential(token.name(), serial, token.lane(), random.nextLong(1, Long.MAX_VALUE)),
+        () ->
+            new Credential(token.name(), serial, token.lane(), random.nextLong(1, Long.MAX_VALUE)),
         () -> {
           List<SimulatedHost> ready = stableHosts().stream().filter(SimulatedHost::ready).toList();
           return ready.isEmpty() ? host(0) : ready.get(host.machine().index() % ready.size());

@@ -1,5 +1,4 @@
 package dev.allot.sim.swarm;
-import dev.allot.view.JoinTerms;
 
 import static dev.allot.sim.check.Promise.PROGRESS;
 
@@ -27,6 +26,7 @@ import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.task.OwnerMessage;
 import dev.allot.testkit.World;
+import dev.allot.view.JoinTerms;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
@@ -240,7 +240,9 @@ public final class Trial {
       fleet.rent();
     }
     pool.form(scenario.lanes().toTree(), scenario.shards());
-    if (fleet != null && upgrades == null && new SplittableRandom(seed * JoinTerms.class.getName().hashCode()).nextBoolean()) {
+    if (fleet != null
+        && upgrades == null
+        && new SplittableRandom(seed * JoinTerms.class.getName().hashCode()).nextBoolean()) {
       fleet.handOutToken();
     }
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");

@@ -1,11 +1,9 @@
 package dev.allot.sim.swarm;
-import java.util.Map;
-import dev.allot.api.Token;
-import java.util.TreeMap;
-import dev.allot.api.WorkerBounds;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Token;
+import dev.allot.api.WorkerBounds;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedHost;
@@ -15,6 +13,8 @@ import dev.allot.testkit.Machine;
 import dev.allot.view.Member;
 import dev.allot.workload.format.Workload;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What happens to a fleet of worker-only peers. None of it counts as a loss. */
@@ -30,9 +30,14 @@ record WorkerFaults(SimulatedPool pool, ViewCheck views, List<Workload.Group> mo
 
   /** Restarts most workers with a join token, which those yet to come get too. */
   void handOutToken() {
-    List<String> labels = models.stream().flatMap(model -> model.labels().stream()).distinct().toList();
+    List<String> labels =
+        models.stream().flatMap(model -> model.labels().stream()).distinct().toList();
     Map<String, Integer> devices = new TreeMap<>();
-    models.forEach(model -> model.deviceNames().forEach((kind, names) -> devices.merge(kind, names.size(), Math::max)));
+    models.forEach(
+        model ->
+            model
+                .deviceNames()
+                .forEach((kind, names) -> devices.merge(kind, names.size(), Math::max)));
     Token token = pool.addJoinToken("fleet", "", new WorkerBounds(labels, null, devices));
     pool.forEveryHost(
         host -> {

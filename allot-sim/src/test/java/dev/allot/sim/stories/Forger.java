@@ -1,29 +1,46 @@
 package dev.allot.sim.stories;
-import java.util.ArrayList;
-import java.lang.reflect.Constructor;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import java.util.Map;
-import dev.allot.env.Message;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.ParameterizedType;
-import com.google.common.primitives.Primitives;
-import java.util.random.RandomGenerator;
-import java.lang.reflect.RecordComponent;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.lang.reflect.Type;
-import dev.allot.peer.Wire;
+
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Primitives;
+import dev.allot.env.Message;
+import dev.allot.peer.Wire;
 import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Makes up records of any type, out of values that mean something to a pool. */
 record Forger(RandomGenerator random, Map<Class<?>, List<?>> meaningful) {
-  private static final List<Long> NUMBERS = List.of(0L, 0L, 1L, 1L, 1L, 2L, 3L, -1L, 1_000L, (long) Integer.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
+  private static final List<Long> NUMBERS =
+      List.of(
+          0L,
+          0L,
+          1L,
+          1L,
+          1L,
+          2L,
+          3L,
+          -1L,
+          1_000L,
+          (long) Integer.MAX_VALUE,
+          Long.MAX_VALUE,
+          Long.MIN_VALUE);
 
   /** The records that a sealed type stands for. */
   static Stream<Class<?>> kindsOf(Class<?> type) {
-    return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(Forger::kindsOf) : Stream.of(type);
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(Forger::kindsOf)
+        : Stream.of(type);
   }
 
   /** It tries again if a constructor refuses its values. */
@@ -48,7 +65,9 @@ record Forger(RandomGenerator random, Map<Class<?>, List<?>> meaningful) {
       boolean missing = !part.getType().isPrimitive() && random.nextInt(oneIn) == 0;
       values.add(missing ? null : any(part.getGenericType(), depth + 1));
     }
-    Constructor<?> canonical = type.getDeclaredConstructor(Stream.of(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    Constructor<?> canonical =
+        type.getDeclaredConstructor(
+            Stream.of(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
     canonical.setAccessible(true);
     return canonical.newInstance(values.toArray());
   }
@@ -56,7 +75,8 @@ record Forger(RandomGenerator random, Map<Class<?>, List<?>> meaningful) {
   private @Nullable Object any(Type type, int depth) throws ReflectiveOperationException {
     if (type instanceof ParameterizedType generic) {
       Type[] parts = generic.getActualTypeArguments();
-      Object item = depth > 6 || random.nextInt(3) == 0 ? null : any(parts[parts.length - 1], depth);
+      Object item =
+          depth > 6 || random.nextInt(3) == 0 ? null : any(parts[parts.length - 1], depth);
       if (Map.class.isAssignableFrom((Class<?>) generic.getRawType())) {
         return item == null ? Map.of() : Map.of(requireNonNull(any(parts[0], depth)), item);
       }
@@ -78,7 +98,19 @@ record Forger(RandomGenerator random, Map<Class<?>, List<?>> meaningful) {
       return Array.newInstance(raw.getComponentType(), random.nextInt(3));
     }
     long number = oneOf(NUMBERS);
-    return Map.<Class<?>, Object>of(Long.class, number, Integer.class, Ints.saturatedCast(number), Double.class, (double) number, Float.class, (float) number, Boolean.class, random.nextBoolean(), String.class, number == 0 ? "" : "a")
+    return Map.<Class<?>, Object>of(
+            Long.class,
+            number,
+            Integer.class,
+            Ints.saturatedCast(number),
+            Double.class,
+            (double) number,
+            Float.class,
+            (float) number,
+            Boolean.class,
+            random.nextBoolean(),
+            String.class,
+            number == 0 ? "" : "a")
         .get(raw);
   }
 

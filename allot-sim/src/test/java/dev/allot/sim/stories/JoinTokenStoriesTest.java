@@ -1,61 +1,62 @@
 package dev.allot.sim.stories;
-import dev.allot.env.Address;
-import dev.allot.view.AgreedView;
-import dev.allot.view.Amendment;
-import dev.allot.view.Ancestry;
-import dev.allot.api.ApiError;
-import java.util.ArrayList;
-import dev.allot.task.Assignment;
-import dev.allot.rpc.CallMessage;
-import java.util.function.Consumer;
-import dev.allot.env.Credential;
-import dev.allot.env.Envelope;
-import dev.allot.api.Explanation;
-import dev.allot.testkit.Fabric;
-import dev.allot.lane.LaneTree;
-import dev.allot.api.LedgerReport;
-import java.util.List;
-import dev.allot.testkit.Machine;
-import java.util.Map;
-import dev.allot.view.Member;
-import dev.allot.membership.message.MembershipMessage;
-import dev.allot.env.Message;
-import dev.allot.testkit.Observer;
-import dev.allot.task.Outcome;
-import dev.allot.task.OwnerMessage;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.allot.peer.Peer;
-import dev.allot.env.PeerId;
-import dev.allot.membership.message.Petition;
-import dev.allot.gateway.PoolApi;
-import dev.allot.view.PoolConfig;
-import dev.allot.api.PoolStatus;
-import dev.allot.rpc.Request;
-import dev.allot.rpc.Response;
-import dev.allot.api.Revocation;
-import dev.allot.routing.RoutingMessage;
-import dev.allot.sim.pool.SimulatedHost;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
-import dev.allot.api.Task;
-import dev.allot.task.TaskRef;
-import dev.allot.api.TaskRequest;
-import org.junit.jupiter.api.Test;
-import dev.allot.api.Token;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.allot.view.View;
-import dev.allot.peer.Wire;
-import dev.allot.api.WorkerBounds;
-import dev.allot.task.WorkerMessage;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import static dev.allot.sim.stories.Stage.assertFails;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
 import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiError;
+import dev.allot.api.Explanation;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Revocation;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
+import dev.allot.api.WorkerBounds;
+import dev.allot.env.Address;
+import dev.allot.env.Credential;
+import dev.allot.env.Envelope;
+import dev.allot.env.Message;
+import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
+import dev.allot.lane.LaneTree;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.Petition;
+import dev.allot.peer.Peer;
+import dev.allot.peer.Wire;
+import dev.allot.routing.RoutingMessage;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
+import dev.allot.rpc.Response;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.Assignment;
+import dev.allot.task.Outcome;
+import dev.allot.task.OwnerMessage;
+import dev.allot.task.TaskRef;
+import dev.allot.task.WorkerMessage;
+import dev.allot.testkit.Fabric;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Amendment;
+import dev.allot.view.Ancestry;
+import dev.allot.view.Member;
+import dev.allot.view.PoolConfig;
+import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two workers have joined by token. The second is for the lane `rented`, and has been stolen. */
 class JoinTokenStoriesTest {
@@ -81,7 +82,9 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(15_000);
 
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
-    assertThat(stage.runs(_ -> true)).allMatch(run -> run.machine().equals(thief.machine()) == run.request().lane().equals("rented"));
+    assertThat(stage.runs(_ -> true))
+        .allMatch(
+            run -> run.machine().equals(thief.machine()) == run.request().lane().equals("rented"));
   }
 
   @Test
@@ -89,7 +92,8 @@ class JoinTokenStoriesTest {
     stage.<Revocation>call((api, reply) -> api.revokeToken("fleet", reply));
     String id = stage.submit(1, sleep("rented", 100)).getFirst();
     stage.world.runForMs(5_000);
-    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).toString()).contains("a token for another lane");
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).toString())
+        .contains("a token for another lane");
 
     join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
 
@@ -110,7 +114,8 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(15_000);
 
     assertThat(greedy).noneMatch(SimulatedHost::ready);
-    assertThat(String.join(" ", said)).contains("it has 5 slots, and its join token allows 4", "the label ssd");
+    assertThat(String.join(" ", said))
+        .contains("it has 5 slots, and its join token allows 4", "the label ssd");
   }
 
   @Test
@@ -120,7 +125,9 @@ class JoinTokenStoriesTest {
 
   @Test
   void aWorkerIsToldNoHashNoKeyAndNoAuditEntry() {
-    stage.<Token>call((api, reply) -> api.addToken(new Token("ann", "own", null, null, null, "ann"), "hash of ann", reply));
+    stage.<Token>call(
+        (api, reply) ->
+            api.addToken(new Token("ann", "own", null, null, null, "ann"), "hash of ann", reply));
     stage.<Revocation>call((api, reply) -> api.replaceAdminToken("hash of admin", reply));
     SimulatedHost later = join(fleet, 1);
 
@@ -157,7 +164,8 @@ class JoinTokenStoriesTest {
 
   @Test
   void aLongRunIsAdoptedAfterACutAndNotByAnotherCredential() {
-    String id = stage.submit(1, sleep("rented", 200_000).toBuilder().atMostOnce(true).build()).getFirst();
+    String id =
+        stage.submit(1, sleep("rented", 200_000).toBuilder().atMostOnce(true).build()).getFirst();
     stage.world.runForMs(100_000);
     Fabric.Split cut = stage.world.network().split(List.of(thief.machine()));
     stage.world.runForMs(40_000);
@@ -170,18 +178,48 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(150_000);
 
     assertThat(rival.ready()).isTrue();
-    assertThat(stage.task(id)).matches(task -> task.state() == Task.State.SUCCEEDED && task.attempts() == 1);
+    assertThat(stage.task(id))
+        .matches(task -> task.state() == Task.State.SUCCEEDED && task.attempts() == 1);
   }
 
   @Test
   void aWorkerIsChargedNoMoreThanItsClaimAllows() {
     List<Assignment> given = new ArrayList<>();
     int[] shard = {0};
-    watchOrders(orders -> orders.assignments().forEach(each -> { given.add(each); shard[0] = orders.shard(); }));
+    watchOrders(
+        orders ->
+            orders
+                .assignments()
+                .forEach(
+                    each -> {
+                      given.add(each);
+                      shard[0] = orders.shard();
+                    }));
     String id = stage.submit(1, sleep("rented", 600_000)).getFirst();
     stage.world.runForMs(5_000);
     Assignment own = given.getFirst();
-    var lie = new Outcome(own.task(), own.claim(), Outcome.Kind.RAN, 0, "", null, 1, 2, Long.MAX_VALUE / 2, "", 0, 0, 0, null, null, null, null, null, null, null);
+    var lie =
+        new Outcome(
+            own.task(),
+            own.claim(),
+            Outcome.Kind.RAN,
+            0,
+            "",
+            null,
+            1,
+            2,
+            Long.MAX_VALUE / 2,
+            "",
+            0,
+            0,
+            0,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
 
     forge(idOf(thief), new OwnerMessage.Report(shard[0], List.of(lie), List.of(), null, List.of()));
     stage.world.runForMs(1_000);
@@ -204,15 +242,22 @@ class JoinTokenStoriesTest {
             }
           }
         });
-    TaskRequest secret = sleep("own", 3_600_000).withKey("the secret").toBuilder().atMostOnce(true).build();
+    TaskRequest secret =
+        sleep("own", 3_600_000).withKey("the secret").toBuilder().atMostOnce(true).build();
     String victim = stage.submit(List.of(secret)).getFirst();
     stage.world.runForMs(70_000);
     Assignment ofVictim = given.getFirst();
     View before = stage.view();
-    List<Member> others = before.members().stream().filter(peer -> !peer.id().equals(idOf(thief))).toList();
+    List<Member> others =
+        before.members().stream().filter(peer -> !peer.id().equals(idOf(thief))).toList();
 
     var random = new SplittableRandom(1);
-    List<Class<?>> kinds = Stream.concat(Wire.FAMILIES.stream(), Stream.of(Petition.class, Amendment.class, Request.class, Response.class)).flatMap(Forger::kindsOf).toList();
+    List<Class<?>> kinds =
+        Stream.concat(
+                Wire.FAMILIES.stream(),
+                Stream.of(Petition.class, Amendment.class, Request.class, Response.class))
+            .flatMap(Forger::kindsOf)
+            .toList();
     for (Class<?> kind : kinds) {
       // It may have resigned, or have ended its own tasks.
       if (!thief.ready() || !requireNonNull(stage.view().member(idOf(thief))).takesTasks()) {
@@ -233,7 +278,13 @@ class JoinTokenStoriesTest {
                   Address.class, List.of(thief.machine().address()),
                   Member.class, List.copyOf(view.members()),
                   TaskRef.class, List.of(ofVictim.task(), own.task()),
-                  Long.class, List.of(ofVictim.claim(), own.claim(), view.epoch(), view.pool(), view.poolConfig().revision()),
+                  Long.class,
+                      List.of(
+                          ofVictim.claim(),
+                          own.claim(),
+                          view.epoch(),
+                          view.pool(),
+                          view.poolConfig().revision()),
                   Ancestry.class, List.of(((AgreedView) view).ancestry()),
                   AgreedView.class, List.of(view),
                   LaneTree.class, List.of(view.poolConfig().lanes())));
@@ -247,12 +298,19 @@ class JoinTokenStoriesTest {
 
       View after = stage.view();
       assertThat(after.members()).as("after %s", kind).containsAll(others);
-      assertThat(after.poolConfig().revision()).as("after %s", kind).isEqualTo(before.poolConfig().revision());
+      assertThat(after.poolConfig().revision())
+          .as("after %s", kind)
+          .isEqualTo(before.poolConfig().revision());
       assertThat(after.shards()).as("after %s", kind).isEqualTo(before.shards());
-      assertThat(stage.task(victim)).as("after %s", kind).matches(task -> task.state() == Task.State.RUNNING && task.attempts() == 1);
+      assertThat(stage.task(victim))
+          .as("after %s", kind)
+          .matches(task -> task.state() == Task.State.RUNNING && task.attempts() == 1);
     }
 
-    assertThat(told).isNotEmpty().noneMatch(text -> Stream.of("the secret", "0".repeat(64), "key of").anyMatch(text::contains));
+    assertThat(told)
+        .isNotEmpty()
+        .noneMatch(
+            text -> Stream.of("the secret", "0".repeat(64), "key of").anyMatch(text::contains));
     String next = stage.submit(1, sleep("own", 100)).getFirst();
     stage.world.runForMs(1_000);
     assertThat(stage.task(next).state()).isEqualTo(Task.State.SUCCEEDED);
@@ -265,7 +323,13 @@ class JoinTokenStoriesTest {
       case Message message -> message;
       case Amendment amendment -> carrying(new Petition.Amend(amendment), view);
       case Petition petition ->
-          new MembershipMessage.Petitions(view.pool(), ((AgreedView) view).ancestry(), view.epoch(), thief.machine().address(), 0, List.of(petition));
+          new MembershipMessage.Petitions(
+              view.pool(),
+              ((AgreedView) view).ancestry(),
+              view.epoch(),
+              thief.machine().address(),
+              0,
+              List.of(petition));
       case Request request -> new CallMessage.Call(1, view.epoch(), 0, request);
       default -> new CallMessage.Answer(1, (Response) forged);
     };

@@ -39,7 +39,8 @@ public final class KeysCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     Map<List<String>, List<Answer>> byKeys =
-        connection.open(host(), key.file).peers().peers().stream().filter(peer -> peer.joinToken() == null)
+        connection.open(host(), key.file).peers().peers().stream()
+            .filter(peer -> peer.joinToken() == null)
             .gather(Gatherers.mapConcurrent(PEERS_AT_ONCE, this::ask))
             .collect(groupingBy(Answer::keys, LinkedHashMap::new, Collectors.toList()));
     print(byKeys);

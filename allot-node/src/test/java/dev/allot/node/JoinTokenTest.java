@@ -1,0 +1,491 @@
+package dev.allot.node;
+
+import static dev.allot.node.TestLoop.eventually;
+import static dev.allot.node.TestLoop.freeAddress;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
+import dev.allot.env.Environment;
+import dev.allot.env.Loop;
+import dev.allot.env.Network;
+import dev.allot.env.PeerId;
+import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.config.TaskLimits;
+import dev.allot.exec.image.PeerImages;
+import dev.allot.files.FileSets;
+import dev.allot.filestore.FileCall;
+import dev.allot.filestore.FolderStore;
+import dev.allot.filestore.PeerFiles;
+import dev.allot.log.Log;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.node.desk.DeskClient;
+import dev.allot.node.desk.OwnCredential;
+import dev.allot.node.net.TlsNetwork;
+import dev.allot.node.tls.PeerTls;
+import dev.allot.node.tls.Pem;
+import dev.allot.node.tls.WorkerGrant;
+import dev.allot.peer.Wire;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three stable peers and a worker that joins by token, in this JVM and over real sockets. */
+@Tag("sweep")
+class JoinTokenTest {
+  private static final String LONG = "\"command\": [\"sleep\", \"600\"]";
+
+  @TempDir Path folder;
+  private final Queue<Throwable> crashes = new ConcurrentLinkedQueue<>();
+  private final Queue<String> logged = new ConcurrentLinkedQueue<>();
+  private final Log log = new Log(logged::add);
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final List<Node> stable = new ArrayList<>();
+  private final List<NodeConfig> configs = new ArrayList<>();
+  private final AtomicLong daysAhead = new AtomicLong();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private List<Address> join;
+  private String admin;
+  private NodeConfig worker;
+
+  @BeforeEach
+  void start() throws Exception {
+    PoolKey key = PoolKey.generate(folder.resolve("key"));
+    Files.writeString(folder.resolve("ca"), key.certificatePem());
+    join = List.of(freeAddress(), freeAddress(), freeAddress());
+    var files =
+        new PeerFiles.Config(new FolderStore(Files.createDirectory(folder.resolve("store"))), null);
+    for (Address listen : join) {
+      configs.add(config("key", listen, 0, files, null));
+      stable.add(start(configs.getLast()));
+    }
+    admin = key.operatorToken();
+    admin =
+        call(
+                "POST",
+                "/v1/init?shards=2",
+                "{\"lanes\": {\"a\": {\"weight\": 1}, \"b\": {\"weight\": 1}}}")
+            .get("token")
+            .asText();
+    Files.createFile(
+        folder.resolve("token"),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(
+        folder.resolve("token"),
+        call(
+                "POST",
+                "/v1/tokens",
+                "{\"name\": \"fleet\", \"lane\": \"a\", \"expires_in\": \"1h\", \"worker\": {\"slots\": 4}}")
+            .get("token")
+            .asText());
+    worker = worker(4);
+    start(worker);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    client.shutdownNow();
+    while (!opened.isEmpty()) {
+      opened.pop().close();
+    }
+    assertThat(crashes).isEmpty();
+  }
+
+  @Test
+  void aTaskGetsItsSecretAndTheWorkerKeepsNoKeyOfThePools() throws Exception {
+    String id =
+        submit("\"command\": [\"printenv\", \"MY_SECRET\"], \"env\": {\"MY_SECRET\": \"open\"}");
+
+    assertThat(call("GET", "/v1/tasks/" + id + "?wait=30s", "").at("/result/output").asText())
+        .isEqualTo("open\n");
+    assertThat(Pem.identities(Files.readString(credentialFile())))
+        .doesNotContainAnyElementsOf(PoolKey.load(folder.resolve("key")).identities());
+    assertThat(send(worker, "GET", "/v1/status", admin, "").statusCode()).isEqualTo(404);
+    assertThat(
+            send(
+                    configs.getFirst(),
+                    "GET",
+                    "/v1/status",
+                    Files.readString(folder.resolve("token")),
+                    "")
+                .statusCode())
+        .isEqualTo(401);
+  }
+
+  @Test
+  void aWorkerIsRefusedWithTheCause() throws Exception {
+    assertThatThrownBy(() -> start(worker(5)))
+        .isInstanceOf(MisconfiguredException.class)
+        .hasMessageContaining("5 slots, and its join token allows 4");
+    Files.writeString(folder.resolve("token"), admin);
+    assertThatThrownBy(() -> start(worker(1)))
+        .isInstanceOf(MisconfiguredException.class)
+        .hasMessageContaining("the join token is wrong");
+  }
+
+  @Test
+  void aTaskOutlastsANewPoolKey() throws Exception {
+    String id = running(submit(LONG));
+    String old = Files.readString(folder.resolve("key"));
+    String newId = PoolKey.generate(folder.resolve("new")).ids().getFirst();
+    String next = Files.readString(folder.resolve("new"));
+
+    for (String keys : List.of(old + next, next + old, next)) {
+      Files.writeString(folder.resolve("key"), keys);
+      String wanted =
+          new ObjectMapper().writeValueAsString(PoolKey.load(folder.resolve("key")).ids());
+      eventually(
+          () ->
+              configs.stream()
+                  .allMatch(
+                      peer -> send(peer, "GET", "/v1/keys", admin, "").body().contains(wanted)));
+    }
+
+    eventually(
+        () ->
+            kept()
+                .map(JoinTokenTest::poolKeysIn)
+                .filter(keys -> keys.size() == 1 && keys.getFirst().startsWith(newId))
+                .isPresent());
+    restartStablePeers();
+    running(submit(LONG));
+    assertThat(call("GET", "/v1/tasks/" + id, "").get("attempts").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void aCertificateThatExpiredInAnOutageIsRenewedThoughItsTokenHasExpiredToo() throws Exception {
+    String id = running(submit(LONG));
+    X509Certificate first = kept().orElseThrow();
+
+    stable.forEach(Node::close);
+    daysAhead.set(40);
+    restartStablePeers();
+
+    running(submit(LONG));
+    assertThat(kept().orElseThrow().getNotAfter().toInstant())
+        .isAfter(first.getNotAfter().toInstant().plus(Duration.ofDays(39)));
+    assertThat(call("GET", "/v1/tasks/" + id, "").get("attempts").asInt()).isEqualTo(1);
+    assertThatThrownBy(() -> start(worker(1))).hasMessageContaining("'fleet' has expired");
+  }
+
+  @Test
+  void aWorkerReadsOnlyTheFilesOfItsRunningAttempts() throws Exception {
+    String own = store("own");
+    String other = store("other");
+    String id = running(submit(LONG + ", \"send\": [\"" + own + "\"]"));
+    long lane =
+        Long.parseLong(
+            Iterables.getOnlyElement(new FolderStore(folder.resolve("store")).folders("lanes/")));
+    var attempt = new FileCall.ForAttempt(id, 1, lane, List.of());
+    OwnCredential stolen = credentialIn(worker.data());
+    OwnCredential neighbour = credentialIn(Files.createDirectory(folder.resolve("neighbour")));
+
+    assertThat(stolen.call(new FileCall.GetPiece(attempt, own, digestOf("own"))).bytes())
+        .asString(UTF_8)
+        .isEqualTo("own");
+    assertThatThrownBy(() -> stolen.call(new FileCall.GetSet(attempt, other)))
+        .hasMessageContaining("no input of that task");
+    assertThatThrownBy(() -> stolen.call(new FileCall.GetPiece(attempt, own, digestOf("other"))))
+        .hasMessageContaining("none of that set's");
+    assertThatThrownBy(
+            () -> stolen.call(new FileCall.PutPiece(attempt, digestOf("x"), "x".getBytes(UTF_8))))
+        .hasMessageContaining("not asked for");
+    assertThatThrownBy(() -> neighbour.call(new FileCall.GetSet(attempt, own)))
+        .hasMessageContaining("does not have that attempt");
+
+    call("POST", "/v1/tasks/" + id + "/cancel", "");
+    eventually(
+        () ->
+            String.valueOf(catchThrowable(() -> stolen.call(new FileCall.GetSet(attempt, own))))
+                .contains("attempt is over"));
+    call("DELETE", "/v1/tokens/fleet", "");
+    assertThatThrownBy(() -> stolen.call(new FileCall.ProbeStore()))
+        .hasMessageContaining("revoked");
+  }
+
+  @Test
+  void aWorkersCertificateOpensNoLinkUnderAnotherPeersId() throws Exception {
+    running(submit(LONG));
+    OwnCredential thief = credentialIn(Files.createDirectory(folder.resolve("thief")));
+    PeerId unused = PeerId.draw(new SplittableRandom(1), "").asJoinedByToken();
+
+    assertThat(isAnsweredAs(thief, unused, 60)).isTrue();
+    for (JsonNode peer : call("GET", "/v1/peers", "").get("peers")) {
+      if (!peer.get("address").asText().equals(join.getFirst().toString())) {
+        assertThat(
+                isAnsweredAs(
+                    thief, new PeerId(HexFormat.fromHexDigitsToLong(peer.get("id").asText())), 1))
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aSlurmJobHoldsOnlyTheTokenOfItsAttempt() throws Exception {
+    String other = running(submit(LONG));
+    String id =
+        running(
+            submit(
+                "\"command\": [\"sh\", \"-c\", \"echo $ALLOT_TOKEN; sleep 600\"], \"tags\": {\"slurm.name\": \"j\"}, \"env\": {\"ALLOT_TOKEN\": \""
+                    + admin
+                    + "\"}"));
+    NodeConfig peer = configs.getFirst();
+    String token =
+        new String(
+                call("GET", "/v1/tasks/" + id + "/output?wait=30s", "").get("bytes").binaryValue(),
+                UTF_8)
+            .strip();
+    String task = "{\"tasks\": [{\"lane\": \"%s\", \"sleep_ms\": 1}]}";
+
+    assertThat(token).startsWith("allot_job_");
+    assertThat(send(peer, "POST", "/v1/tasks", token, task.formatted("a")).statusCode())
+        .isEqualTo(200);
+    assertThat(send(peer, "POST", "/v1/tasks", token, task.formatted("b")).statusCode())
+        .isEqualTo(403);
+    assertThat(send(peer, "GET", "/v1/tokens", token, "").statusCode()).isEqualTo(403);
+    assertThat(
+            send(
+                    peer,
+                    "POST",
+                    "/v1/tasks/" + other + "/signal",
+                    token.substring(0, token.length() - 2),
+                    "{\"signal\": \"CONT\"}")
+                .statusCode())
+        .isEqualTo(401);
+    call("POST", "/v1/tasks/" + id + "/cancel", "");
+    eventually(() -> send(peer, "GET", "/v1/status", token, "").statusCode() == 401);
+  }
+
+  /** A watcher answers any check-in that it takes. */
+  private boolean isAnsweredAs(OwnCredential credential, PeerId id, int withinSeconds)
+      throws Exception {
+    Address listen = freeAddress();
+    var heard = new LinkedBlockingQueue<Envelope>();
+    try (var test = new TestLoop();
+        var network =
+            new TlsNetwork(test.loop, Wire.CODEC, new PeerTls(credential), listen, listen, log)) {
+      test.run(
+          () -> {
+            network.identify(id);
+            network.start(
+                new Network.Listener() {
+                  @Override
+                  public void receive(Envelope envelope) {
+                    heard.add(envelope);
+                  }
+
+                  @Override
+                  public void refused(Address address) {}
+                });
+            var checkIn =
+                new Envelope(
+                    id,
+                    PeerId.ANY,
+                    new MembershipMessage.CheckIn(0, 0, 1_000, false, PeerId.ANY, listen));
+            test.loop.everyMs(50, () -> network.send(join.getFirst(), checkIn));
+          });
+      return heard.poll(withinSeconds, TimeUnit.SECONDS) != null;
+    }
+  }
+
+  private OwnCredential credentialIn(Path data) throws IOException {
+    var desks = new DeskClient(freeAddress(), join);
+    opened.push(desks);
+    return new OwnCredential(data, folder.resolve("token"), folder.resolve("ca"), desks, log);
+  }
+
+  private Path credentialFile() {
+    return worker.data().resolve("credential.pem");
+  }
+
+  private Optional<X509Certificate> kept() {
+    try {
+      return Pem.certificates(Files.readString(credentialFile())).stream().findFirst();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static List<String> poolKeysIn(X509Certificate certificate) {
+    try {
+      return WorkerGrant.claimedIn(certificate).poolKeys();
+    } catch (CertificateException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static String digestOf(String text) {
+    return FileSets.digest(text.getBytes(UTF_8));
+  }
+
+  /** Returns the digest of a set with one file, which holds its own name. */
+  private String store(String text) throws Exception {
+    String set =
+        "{\"entries\": [{\"path\": \"%s\", \"size\": %d, \"pieces\": [\"%s\"]}]}"
+            .formatted(text, text.length(), digestOf(text));
+    call("PUT", "/v1/files/sets/" + digestOf(set) + "?lane=a", set);
+    call("PUT", "/v1/files/pieces/" + digestOf(text) + "?lane=a", text);
+    return digestOf(set);
+  }
+
+  private String submit(String fields) throws Exception {
+    return call(
+            "POST",
+            "/v1/tasks",
+            "{\"tasks\": [{\"lane\": \"a\", \"key\": \"%s\", %s}]}"
+                .formatted(UUID.randomUUID(), fields))
+        .at("/tasks/0/id")
+        .asText();
+  }
+
+  /** Only a command that has started shows what it uses. */
+  private String running(String id) throws InterruptedException {
+    eventually(
+        () ->
+            send(configs.getFirst(), "GET", "/v1/tasks/" + id, admin, "")
+                .body()
+                .contains("memory_limit_mb"));
+    return id;
+  }
+
+  private void restartStablePeers() throws IOException {
+    stable.forEach(Node::close);
+    for (NodeConfig config : configs) {
+      stable.add(start(config));
+    }
+  }
+
+  private NodeConfig worker(int slots) throws IOException {
+    return config(
+        "token", freeAddress(), slots, null, new NodeConfig.Joining(folder.resolve("ca"), null));
+  }
+
+  private NodeConfig config(
+      String secret,
+      Address listen,
+      int slots,
+      PeerFiles.@Nullable Config files,
+      NodeConfig.@Nullable Joining joining)
+      throws IOException {
+    return new NodeConfig(
+        folder.resolve(secret),
+        folder.resolve("data-" + listen.port()),
+        null,
+        folder.resolve("node-id"),
+        listen,
+        null,
+        freeAddress(),
+        List.of(),
+        join,
+        slots,
+        List.of(),
+        Map.of(),
+        "",
+        joining != null,
+        Duration.ofSeconds(1),
+        List.of(),
+        false,
+        TaskUsers.DEFAULT,
+        TaskLimits.DEFAULT,
+        null,
+        null,
+        files,
+        PeerImages.Config.DEFAULT,
+        null,
+        joining);
+  }
+
+  private Node start(NodeConfig config) throws IOException {
+    var node =
+        new Node(
+            config,
+            config.workerOnly() ? UnaryOperator.identity() : this::withClockAhead,
+            log,
+            crashes::add);
+    opened.push(node);
+    return node;
+  }
+
+  private Environment withClockAhead(Environment real) {
+    Loop loop =
+        Reflection.newProxy(
+            Loop.class,
+            (_, method, arguments) -> {
+              Object value = method.invoke(real.loop(), arguments);
+              return switch (method.getName()) {
+                case "wallMicros" -> (long) value + TimeUnit.DAYS.toMicros(daysAhead.get());
+                case "wallMs" -> (long) value + TimeUnit.DAYS.toMillis(daysAhead.get());
+                default -> value;
+              };
+            });
+    return new Environment(
+        loop,
+        real.network(),
+        real.store(),
+        real.stateFile(),
+        real.runner(),
+        real.random(),
+        real.trace(),
+        real.sealer(),
+        real.notifier());
+  }
+
+  private HttpResponse<String> send(
+      NodeConfig peer, String method, String path, String token, String body) {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://" + peer.http() + path))
+            .timeout(Duration.ofMinutes(1))
+            .header("Authorization", "Bearer " + token)
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  private JsonNode call(String method, String path, String body) throws Exception {
+    var last = new AtomicReference<HttpResponse<String>>();
+    eventually(
+        () ->
+            last.updateAndGet(_ -> send(configs.getFirst(), method, path, admin, body)).statusCode()
+                != 503);
+    assertThat(last.get().statusCode()).as("%s%n%s", last.get().body(), logged).isEqualTo(200);
+    return new ObjectMapper().readTree(last.get().body());
+  }
+}
