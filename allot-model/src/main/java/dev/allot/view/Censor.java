@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What a worker that joined by token is told of the configuration: no hash, key, cordon or audit
- * entry.
+ * What a worker that joined by token is told of the configuration: no hash, key or audit entry, and
+ * no cordon but its own.
  */
 public final class Censor {
   private Censor() {}
 
-  public static PoolConfig censored(PoolConfig all) {
+  public static PoolConfig censored(PoolConfig all, Member worker) {
     return new PoolConfig(
         all.lanes(),
         all.mint(),
@@ -20,7 +20,7 @@ public final class Censor {
         all.revision(),
         all.recentChanges(),
         all.retentionMs(),
-        List.of(),
+        own(all.cordons(), worker),
         all.level(),
         List.of(),
         all.restores(),
@@ -30,7 +30,7 @@ public final class Censor {
         all.setbacks());
   }
 
-  public static Stream<ConfigAmendment> censored(ConfigAmendment amendment) {
+  public static Stream<ConfigAmendment> censored(ConfigAmendment amendment, Member worker) {
     return switch (amendment) {
       case ConfigAmendment.Minted _,
           ConfigAmendment.Leap _,
@@ -48,7 +48,7 @@ public final class Censor {
                       parts.tokens() == null ? null : censored(parts.tokens()),
                       null,
                       parts.retentionMs(),
-                      null,
+                      parts.cordons() == null ? null : own(parts.cordons(), worker),
                       null,
                       parts.level(),
                       parts.restore(),
@@ -56,8 +56,9 @@ public final class Censor {
                       parts.setbacks())));
       case ConfigAmendment.KeysWrapped(List<String> before, List<String> after) ->
           Stream.of(new ConfigAmendment.KeysWrapped(digests(before), digests(after)));
-      case ConfigAmendment.CordonsMoved _,
-          ConfigAmendment.AuditNoted _,
+      case ConfigAmendment.CordonsMoved(List<Member> cordons) ->
+          Stream.of(new ConfigAmendment.CordonsMoved(own(cordons, worker)));
+      case ConfigAmendment.AuditNoted _,
           ConfigAmendment.AuditArchived _,
           ConfigAmendment.BackupSaved _,
           ConfigAmendment.BackupsReleased _,
@@ -65,6 +66,10 @@ public final class Censor {
           ConfigAmendment.Revise _ ->
           Stream.empty();
     };
+  }
+
+  private static List<Member> own(List<Member> cordons, Member worker) {
+    return cordons.stream().filter(worker::samePeerAs).toList();
   }
 
   /** A worker tells teams apart by their tokens' names and lanes, and checks their accounts. */

@@ -126,13 +126,15 @@ record WorkerOutlet(Network network, Supplier<@Nullable View> views, Sealer seal
         news.worker(),
         news.keepers(),
         news.owners(),
-        news.poolConfig() == null ? null : Censor.censored(news.poolConfig()),
+        news.poolConfig() == null ? null : Censor.censored(news.poolConfig(), news.worker()),
         news.configSteps().stream()
             .map(
                 step ->
                     new ConfigStep(
                         step.epoch(),
-                        step.amendments().stream().flatMap(Censor::censored).toList()))
+                        step.amendments().stream()
+                            .flatMap(each -> Censor.censored(each, news.worker()))
+                            .toList()))
             .toList(),
         news.holder());
   }

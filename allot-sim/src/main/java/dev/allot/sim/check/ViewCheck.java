@@ -3,6 +3,7 @@ package dev.allot.sim.check;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
@@ -89,7 +90,8 @@ public final class ViewCheck implements Observer {
           Excerpt.of(whole).equals(Excerpt.of(view))
               && (machine.credential() == null
                       ? whole.poolConfig()
-                      : Censor.censored(whole.poolConfig()))
+                      : Censor.censored(
+                          whole.poolConfig(), Iterables.find(view.members(), Member::workerOnly)))
                   .equals(view.poolConfig())
               && view.members().stream()
                   .allMatch(member -> member.equals(whole.member(member.id()))),
