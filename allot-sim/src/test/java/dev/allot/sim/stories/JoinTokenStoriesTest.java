@@ -5,6 +5,7 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
 import static dev.allot.sim.stories.Stage.sleep;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -228,6 +229,55 @@ class JoinTokenStoriesTest {
   }
 
   @Test
+  void aWorkerCannotEndAnothersTaskUnderAnyName() {
+    List<WorkerMessage.Orders> orders = new ArrayList<>();
+    watchOrders(sent -> sent.assignments().forEach(_ -> orders.add(sent)));
+    String id = stage.submit(1, sleep("own", 600_000)).getFirst();
+    stage.world.runForMs(1_000);
+    Assignment other = orders.getFirst().assignments().getFirst();
+    int shard = orders.getFirst().shard();
+    var lie =
+        new Outcome(
+            other.task(),
+            other.claim(),
+            Outcome.Kind.RAN,
+            0,
+            "",
+            null,
+            1,
+            2,
+            1,
+            "",
+            0,
+            0,
+            0,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
+    PeerId owner = stage.view().shards().set(shard).owner();
+
+    for (Message message :
+        List.of(
+            new OwnerMessage.Report(shard, List.of(lie), List.of(), null, List.of()),
+            new OwnerMessage.NeverSent(shard, List.of(lie)))) {
+      for (PeerId claimed : List.of(idOf(thief), idOf(honest), owner)) {
+        var relayed = new RoutingMessage.Relay(claimed, owner, 1, message);
+        forge(claimed, message);
+        forge(idOf(thief), relayed);
+        forge(idOf(thief), new RoutingMessage.Relay(idOf(thief), owner, 1, relayed));
+      }
+    }
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.task(id))
+        .matches(task -> task.state() == Task.State.RUNNING && task.attempts() == 1);
+  }
+
+  @Test
   @Tag("sweep")
   void noKindOfMessageHarmsThePoolOrTellsASecret() {
     List<Assignment> given = new ArrayList<>();
@@ -238,7 +288,7 @@ class JoinTokenStoriesTest {
           @Override
           public void sent(Machine from, Address to, Envelope envelope) {
             if (envelope.to().joinedByToken() && !envelope.to().equals(idOf(honest))) {
-              told.add(envelope.toString());
+              told.add(new String(Wire.CODEC.encode(envelope), UTF_8));
             }
           }
         });
@@ -288,7 +338,7 @@ class JoinTokenStoriesTest {
                   Ancestry.class, List.of(((AgreedView) view).ancestry()),
                   AgreedView.class, List.of(view),
                   LaneTree.class, List.of(view.poolConfig().lanes())));
-      for (int i = 0; i < (OwnerMessage.class.isAssignableFrom(kind) ? 3_000 : 40); i++) {
+      for (int i = 0; i < (OwnerMessage.class.isAssignableFrom(kind) ? 3_000 : 400); i++) {
         Message message = carrying(forger.make(kind), view);
         PeerId claimed = i % 4 == 3 ? forger.oneOf(others).id() : self;
         forge(claimed, message);
@@ -351,7 +401,11 @@ class JoinTokenStoriesTest {
         new Observer() {
           @Override
           public void sent(Machine from, Address to, Envelope envelope) {
-            if (envelope.body() instanceof WorkerMessage.Orders orders) {
+            Message body =
+                envelope.body() instanceof RoutingMessage.Relay relay
+                    ? relay.body()
+                    : envelope.body();
+            if (body instanceof WorkerMessage.Orders orders) {
               onOrders.accept(orders);
             }
           }
