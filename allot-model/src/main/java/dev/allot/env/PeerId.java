@@ -25,10 +25,18 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
     return new PeerId(high | ((place ^ scramble(high)) & PLACE_MASK));
   }
 
-  /** The same life of a worker with a {@link Credential}. No other peer has a negative id. */
-  public PeerId asJoinedByToken() {
-    long high = (bits & ~PLACE_MASK) | Long.MIN_VALUE;
-    return new PeerId(high | ((place() ^ scramble(high)) & PLACE_MASK));
+  /**
+   * For a worker that joined by token. No other peer has a negative id. Its place is that of its
+   * credential, which the pool draws, so it cannot choose the id of a peer that has gone.
+   */
+  public static PeerId draw(RandomGenerator random, Credential credential) {
+    long high = (random.nextLong() & ~PLACE_MASK) | Long.MIN_VALUE;
+    return new PeerId(high | ((credential.disk() ^ scramble(high)) & PLACE_MASK));
+  }
+
+  /** True of each id that was drawn for that credential, and of one other in eight million. */
+  public boolean mayBeOf(Credential credential) {
+    return joinedByToken() && place() == (credential.disk() & PLACE_MASK);
   }
 
   public boolean joinedByToken() {

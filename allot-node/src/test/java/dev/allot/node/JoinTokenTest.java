@@ -246,7 +246,7 @@ class JoinTokenTest {
   void aWorkersCertificateOpensNoLinkUnderAnotherPeersId() throws Exception {
     running(submit(LONG));
     OwnCredential thief = credentialIn(Files.createDirectory(folder.resolve("thief")));
-    PeerId unused = PeerId.draw(new SplittableRandom(1), "").asJoinedByToken();
+    PeerId unused = PeerId.draw(new SplittableRandom(1), thief.grant().credential());
 
     assertThat(isAnsweredAs(thief, unused, 60)).isTrue();
     for (JsonNode peer : call("GET", "/v1/peers", "").get("peers")) {

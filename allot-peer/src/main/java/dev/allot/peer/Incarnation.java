@@ -1,4 +1,5 @@
 package dev.allot.peer;
+import dev.allot.env.Credential;
 
 import static java.util.Objects.requireNonNull;
 
@@ -76,8 +77,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     processLoop = world.loop();
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope, this::synced);
-    PeerId drawn = PeerId.draw(world.random(), runner.placeOfOutput(config.listen()));
-    PeerId id = config.credential() == null ? drawn : drawn.asJoinedByToken();
+    Credential credential = config.credential();
+    PeerId id = credential == null ? PeerId.draw(world.random(), runner.placeOfOutput(config.listen())) : PeerId.draw(world.random(), credential);
     context =
         new Context(
             id,

@@ -1,4 +1,5 @@
 package dev.allot.peer;
+import dev.allot.api.Step;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +45,11 @@ import org.jspecify.annotations.Nullable;
 final class WorkerGate {
   private static final int LONGEST_NAME = 255;
   private static final int LONGEST_TROUBLE = 2_000;
+  
+  /** Far more than a sound worker sends, as one whose outcome is dropped repeats it for ever. */
+  private static final int LONGEST_TEXT = 1 << 20;
+
+  private static final int MOST_STEPS = 2 * Step.MOST_KEPT;
   private static final int MOST_ACCOUNTS = 10_000;
   private static final int MOST_PETITIONS = 64;
   private static final int MOST_DOUBTED = 64;
@@ -69,9 +75,7 @@ final class WorkerGate {
    * A worker that joined by token speaks with no other, unless that runs on a copy of its folder.
    */
   boolean admits(Credential holder, PeerId id) {
-    if (!id.joinedByToken() || own != null) {
-      return id.joinedByToken() && holder.equals(own);
-    }
+    if (!id.mayBeOf(holder) || own != null) { return id.mayBeOf(holder) && holder.equals(own); }
     View view = views.get();
     if (view == null) {
       return false;
@@ -179,6 +183,8 @@ final class WorkerGate {
   private static boolean isSound(Outcome outcome) {
     return outcome.meteredMs() >= 0
         && outcome.cpuMs() >= 0
+        && Stream.of(outcome.output(), outcome.errors(), outcome.reason()).allMatch(text -> text == null || text.length() <= LONGEST_TEXT)
+        && (outcome.steps() == null || outcome.steps().size() <= MOST_STEPS)
         && (outcome.files() == null || FileRules.isDigest(outcome.files()))
         && Stream.of(outcome.longOutput(), outcome.longErrors())
             .allMatch(
