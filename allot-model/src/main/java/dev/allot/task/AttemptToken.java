@@ -72,6 +72,9 @@ public record AttemptToken(String task, int attempt, String senderHash, String l
       return null;
     }
     List<String> parts = Splitter.on(' ').limit(4).splitToList(text);
-    return parts.get(2).isEmpty() ? null : new AttemptToken(parts.get(0), Integer.parseInt(parts.get(1)), parts.get(2), parts.get(3));
+    return parts.get(2).isEmpty()
+        ? null
+        : new AttemptToken(
+            parts.get(0), Integer.parseInt(parts.get(1)), parts.get(2), parts.get(3));
   }
 }

@@ -1,5 +1,4 @@
 package dev.allot.peer;
-import dev.allot.env.Credential;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import dev.allot.api.Pause;
 import dev.allot.api.Stops;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
+import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Loop;
@@ -78,7 +78,10 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     scope = new Scope(world.loop());
     ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope, this::synced);
     Credential credential = config.credential();
-    PeerId id = credential == null ? PeerId.draw(world.random(), runner.placeOfOutput(config.listen())) : PeerId.draw(world.random(), credential);
+    PeerId id =
+        credential == null
+            ? PeerId.draw(world.random(), runner.placeOfOutput(config.listen()))
+            : PeerId.draw(world.random(), credential);
     context =
         new Context(
             id,

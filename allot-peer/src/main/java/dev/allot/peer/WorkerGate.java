@@ -1,11 +1,11 @@
 package dev.allot.peer;
-import dev.allot.api.Step;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.api.FileRules;
+import dev.allot.api.Step;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Credential;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerGate {
   private static final int LONGEST_NAME = 255;
   private static final int LONGEST_TROUBLE = 2_000;
-  
+
   /** Far more than a sound worker sends, as one whose outcome is dropped repeats it for ever. */
   private static final int LONGEST_TEXT = 1 << 20;
 
@@ -75,7 +75,9 @@ final class WorkerGate {
    * A worker that joined by token speaks with no other, unless that runs on a copy of its folder.
    */
   boolean admits(Credential holder, PeerId id) {
-    if (!id.mayBeOf(holder) || own != null) { return id.mayBeOf(holder) && holder.equals(own); }
+    if (!id.mayBeOf(holder) || own != null) {
+      return id.mayBeOf(holder) && holder.equals(own);
+    }
     View view = views.get();
     if (view == null) {
       return false;
@@ -183,7 +185,8 @@ final class WorkerGate {
   private static boolean isSound(Outcome outcome) {
     return outcome.meteredMs() >= 0
         && outcome.cpuMs() >= 0
-        && Stream.of(outcome.output(), outcome.errors(), outcome.reason()).allMatch(text -> text == null || text.length() <= LONGEST_TEXT)
+        && Stream.of(outcome.output(), outcome.errors(), outcome.reason())
+            .allMatch(text -> text == null || text.length() <= LONGEST_TEXT)
         && (outcome.steps() == null || outcome.steps().size() <= MOST_STEPS)
         && (outcome.files() == null || FileRules.isDigest(outcome.files()))
         && Stream.of(outcome.longOutput(), outcome.longErrors())
