@@ -48,6 +48,11 @@ The swarm's first runs failed because a worker's configuration is no longer the 
 
 On real peers: joining, bounds, secrets, files sent, collected and taken from another job, long output, `allot exec`, `srun`, `sbatch` in a job, a drain, a restart, both revocations, a new pool key, and an outage after which the date is 40 days later. The last two killed no task. Adoption after a cut is tried in the simulator only.
 
+## What fails, or was not run
+
+- `test_nothing_is_left_of_an_array_that_is_ended_while_it_is_sent` of `.ci/check-slurm` failed in both of its runs: tasks of a killed `sbatch` were left waiting. It was not tried without this change, so the cause is not known. Look at it before this lands.
+- After the last change to ids and to the gate, the static checks passed up to `allot-node`, and the file store's tests passed. The run then ran out of time before the simulator's stories and the guards of `allot-lab`. Those, `JoinTokenTest` and the 150 seeds passed only before that change. The rest of `.ci/run`, the pinned seeds and the planted bugs were never run.
+
 ## What is next
 
 1. A new tester, with only a worker's files. Nobody but the author has read the gate.

@@ -23,7 +23,13 @@ import java.util.function.Function;
  * secure. A handshake takes milliseconds, which no message should wait for.
  */
 final class Handover extends ChannelInboundHandlerAdapter {
+  /** See {@link PeerTls#identify}. */
+  interface Identifier {
+    void identify(Channel channel) throws CertificateException;
+  }
+
   private final NettyLoop destination;
+  private final Identifier identifier;
   private final StreamLinks streams;
   private final PeerId self;
   private final Function<Channel, PeerConnection> newConnection;
@@ -35,11 +41,13 @@ final class Handover extends ChannelInboundHandlerAdapter {
   Handover(
       NettyLoop destination,
       StreamLinks streams,
+      Identifier identifier,
       PeerId self,
       Function<Channel, PeerConnection> newConnection,
       Consumer<Throwable> onFailure) {
     this.destination = destination;
     this.streams = streams;
+    this.identifier = identifier;
     this.self = self;
     this.newConnection = newConnection;
     this.onFailure = onFailure;
@@ -68,7 +76,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
     try {
       // The desk judges each call by itself.
       if (!StreamLinks.isDesk(channel)) {
-        streams.tls.identify(channel);
+        identifier.identify(channel);
       }
       if (StreamLinks.isStream(channel) && PeerTls.credentialOf(channel) != null) {
         throw new RefusedWorkerException("a worker may enter no task");

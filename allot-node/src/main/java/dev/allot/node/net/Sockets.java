@@ -100,8 +100,7 @@ public final class Sockets {
           var handover =
               new Handover(
                   loop,
-                  streams,
-                  self.get(),
+                  streams, tls::identify, self.get(),
                   newConnection,
                   cause -> onFailure.accept(caller, cause));
           SslHandler handler = tls.asServer(channel);
@@ -119,7 +118,7 @@ public final class Sockets {
             secure(
                 channel,
                 tls.asClient(channel),
-                new Handover(loop, streams, self.get(), newConnection, onFailure)),
+                new Handover(loop, streams, tls::identify, self.get(), newConnection, onFailure)),
         onFailure);
   }
 

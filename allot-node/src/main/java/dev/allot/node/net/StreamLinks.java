@@ -33,7 +33,7 @@ import java.util.function.Consumer;
 public final class StreamLinks {
   private static final int DIAL_TIMEOUT_MS = 2500;
 
-  final PeerTls tls;
+  private final PeerTls tls;
   private final InetAddress local;
   private final Executor resolvers;
   private final EventLoopGroup thread = Threads.eventLoop("streams");

@@ -31,6 +31,7 @@ class LateRequestsTest {
           Map.entry("/v1/stops/cancel", "names an epoch"),
           Map.entry("/v1/recover", "names a peer and an epoch"),
           Map.entry("/v1/drain", "names a peer"),
+          Map.entry("/v1/workers/{peer}/drain", "names a peer"),
           Map.entry("/v1/init", "acts only where there is no pool"),
           Map.entry("/v1/backup/leases/{lease}", "names a lease, which lapses"),
           Map.entry("/v1/backup/objects", "names its content"),

@@ -45,6 +45,7 @@ class HandoverTest {
           new Handover(
               loop,
               /* streams= */ null,
+              _ -> {},
               PeerId.ANY,
               _ -> {
                 throw new AssertionError("it is closed");
