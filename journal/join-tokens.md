@@ -51,7 +51,7 @@ On real peers: joining, bounds, secrets, files sent, collected and taken from an
 ## What fails, or was not run
 
 - `test_nothing_is_left_of_an_array_that_is_ended_while_it_is_sent` of `.ci/check-slurm` failed in both of its runs: tasks of a killed `sbatch` were left waiting. It was not tried without this change, so the cause is not known. Look at it before this lands.
-- After the last change to ids and to the gate, the static checks passed up to `allot-node`, and the file store's tests passed. The run then ran out of time before the simulator's stories and the guards of `allot-lab`. Those, `JoinTokenTest` and the 150 seeds passed only before that change. The rest of `.ci/run`, the pinned seeds and the planted bugs were never run.
+- After the last change to ids and to the gate, `JoinTokenStoriesTest`, two of the seven tests of `JoinTokenTest` and the file store's tests passed. The other five, the 150 seeds, the guards of `allot-lab` and the whole of the static checks passed only before that change. The other stories, the rest of `.ci/run`, the pinned seeds and the planted bugs were never run. The autoscaler's example ran by itself, but has not passed under `.ci/check-examples`.
 
 ## What is next
 

@@ -100,7 +100,9 @@ public final class Sockets {
           var handover =
               new Handover(
                   loop,
-                  streams, tls::identify, self.get(),
+                  streams,
+                  tls::identify,
+                  self.get(),
                   newConnection,
                   cause -> onFailure.accept(caller, cause));
           SslHandler handler = tls.asServer(channel);
