@@ -164,11 +164,14 @@ public final class AllotClient {
   /**
    * Sends an array of any size, as {@link TaskBatch#array} describes it, and answers as for one
    * task. That must have a job and a key, and the indexes must be in order. It is safe to repeat.
+   *
+   * @param beforeRequest runs before each of its requests, and may hold up the rest
    */
-  public Submission submitArray(TaskRequest task, List<Long> indexes) {
+  public Submission submitArray(TaskRequest task, List<Long> indexes, Runnable beforeRequest) {
     String part = "array/" + UUID.randomUUID();
     Submission first = null;
     for (int from = 0; from < indexes.size(); from += ELEMENTS_PER_REQUEST) {
+      beforeRequest.run();
       int to = Math.min(indexes.size(), from + ELEMENTS_PER_REQUEST);
       long left = (long) indexes.size() - to;
       List<OpenPart> parts =

@@ -135,13 +135,18 @@ final class SlurmSender {
     try {
       return indexes.isEmpty()
           ? caller.client().submit(tasks)
-          : List.of(caller.client().submitArray(tasks.getFirst(), indexes));
+          : List.of(caller.client().submitArray(tasks.getFirst(), indexes, this::letStopIn));
     } finally {
       sending.release();
     }
   }
 
-  /** A cancel misses what is stored after it, so this lets the sending end, and no other begin. */
+  private void letStopIn() {
+    sending.release();
+    sending.acquireUninterruptibly();
+  }
+
+  /** A cancel misses what is stored after it, so this lets a request end, and no other begin. */
   private void stop() {
     stopped = true;
     boolean quiet;
