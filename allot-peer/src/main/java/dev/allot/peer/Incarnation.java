@@ -86,7 +86,11 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
         new Context(
             id,
             scope,
-            new WorkerOutlet(world.network(), this::view, world.sealer()),
+            new WorkerOutlet(
+                world.network(),
+                this::view,
+                world.sealer(),
+                new GateRefusals(world.trace(), "to a worker")),
             disk,
             disk,
             world.random(),

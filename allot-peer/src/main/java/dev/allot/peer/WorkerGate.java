@@ -49,6 +49,9 @@ final class WorkerGate {
   /** Far more than a sound worker sends, as one whose outcome is dropped repeats it for ever. */
   private static final int LONGEST_TEXT = 1 << 20;
 
+  /** A worker of brief tasks offers slots before they are free. */
+  private static final int OFFERED_FOR_A_SLOT = 4;
+
   private static final int MOST_STEPS = 2 * Step.MOST_KEPT;
   private static final int MOST_ACCOUNTS = 10_000;
   private static final int MOST_PETITIONS = 64;
@@ -60,6 +63,7 @@ final class WorkerGate {
   private final Context context;
   private final Supplier<@Nullable View> views;
   private final @Nullable Credential own;
+  private final GateRefusals refusals;
   private final Multiset<PeerId> doubts = HashMultiset.create();
   private long doubtsSinceMs;
   private JoinTokens tokens = JoinTokens.NONE;
@@ -69,6 +73,7 @@ final class WorkerGate {
     this.context = context;
     this.views = views;
     this.own = own;
+    refusals = new GateRefusals(context.trace(), "from a worker");
   }
 
   /**
@@ -142,7 +147,25 @@ final class WorkerGate {
           case CallMessage.Answer answer -> mayAnswer(self, answer.response());
           default -> false;
         };
-    return onlyIf(allowed, message);
+    if (!allowed) {
+      refusals.note(message instanceof CallMessage.Answer answer ? answer.response() : message);
+      return null;
+    }
+    return message instanceof OwnerMessage.Report report ? withinBounds(self, report) : message;
+  }
+
+  /** Its outcomes must not be lost for an offer that reaches too far ahead. */
+  private static Message withinBounds(Member self, OwnerMessage.Report report) {
+    Offer offer = report.offer();
+    int most = OFFERED_FOR_A_SLOT * self.slots();
+    return offer == null || offer.slots() <= most
+        ? report
+        : new OwnerMessage.Report(
+            report.shard(),
+            report.outcomes(),
+            report.progress(),
+            offer.withSlots(most),
+            report.chronic());
   }
 
   private boolean mayDoubt(PeerId worker) {
@@ -156,14 +179,15 @@ final class WorkerGate {
   private static boolean mayTell(Member self, OwnerMessage news) {
     return switch (news) {
       case OwnerMessage.Report report ->
-          (report.offer() == null || isWithin(self, report.offer()))
+          (report.offer() == null || isOwn(self, report.offer()))
               && report.outcomes().stream().allMatch(WorkerGate::isSound)
               && report.progress().stream().allMatch(WorkerGate::isSound);
       case OwnerMessage.Spare spare ->
           spare.vacant() >= 0
               && spare.vacant() <= self.slots()
-              && spare.offers().size() <= 2 * self.slots()
-              && spare.offers().stream().allMatch(offer -> isWithin(self, offer))
+              && spare.offers().size() <= 2
+              && spare.offers().stream()
+                  .allMatch(offer -> isOwn(self, offer) && offer.slots() <= self.slots())
               && (spare.trouble() == null || spare.trouble().length() <= LONGEST_TROUBLE);
       case OwnerMessage.Adopt request ->
           request.orphans().stream().allMatch(orphan -> orphan.usedMs() >= 0);
@@ -172,12 +196,10 @@ final class WorkerGate {
     };
   }
 
-  private static boolean isWithin(Member self, Offer offer) {
+  private static boolean isOwn(Member self, Offer offer) {
     return offer.worker().equals(self.id())
         && offer.hops() == 0
         && offer.slots() >= 0
-        && offer.slots() <= self.slots()
-        && offer.guaranteedSlots() <= self.slots()
         && offer.devices().entrySet().stream()
             .allMatch(kind -> kind.getValue() <= self.devices().getOrDefault(kind.getKey(), 0));
   }
@@ -216,7 +238,7 @@ final class WorkerGate {
   }
 
   /** Voters forward petitions in their own name, so only the first can tell whose they are. */
-  private static Petitions petitions(Petitions batch, @Nullable Member self, View view) {
+  private Petitions petitions(Petitions batch, @Nullable Member self, View view) {
     List<Petition> allowed =
         batch.petitions().stream()
             .filter(petition -> self != null && mayAsk(self, petition))
@@ -231,16 +253,16 @@ final class WorkerGate {
         allowed);
   }
 
-  private static boolean mayAsk(Member self, Petition petition) {
+  private boolean mayAsk(Member self, Petition petition) {
     return switch (petition) {
       case Petition.Plea plea -> plea.member().equals(self.id());
       case Petition.Resignation resignation -> resignation.member().equals(self.id());
       case Petition.Amend amend -> mayAmend(self, amend.amendment());
-      default -> false;
+      default -> refusals.note(petition);
     };
   }
 
-  private static boolean mayAmend(Member self, Amendment amendment) {
+  private boolean mayAmend(Member self, Amendment amendment) {
     List<PeerId> onlySelf = List.of(self.id());
     return switch (amendment) {
       case AccountsRefused refused ->
@@ -253,7 +275,7 @@ final class WorkerGate {
       // It ends its own trial after a failed start, and calls off no operator's request.
       case StopAmendment.CancelLeave cancel ->
           cancel.peers().equals(onlySelf) && cancel.stamp() == null && self.plannedStop().failing();
-      default -> false;
+      default -> refusals.note(amendment);
     };
   }
 

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * The one way out to a worker that joined by token. It drops whatever is not allowed here by name,
  * takes the pool's secrets out of a briefing, and opens those of a task, as that worker has no key.
  */
-record WorkerOutlet(Network network, Supplier<@Nullable View> views, Sealer sealer)
+record WorkerOutlet(
+    Network network, Supplier<@Nullable View> views, Sealer sealer, GateRefusals refusals)
     implements Network {
   @Override
   public void send(Address to, Envelope envelope) {
@@ -102,7 +103,12 @@ record WorkerOutlet(Network network, Supplier<@Nullable View> views, Sealer seal
           CallMessage.ReadRevision _,
           CallMessage.Drain _ ->
           message;
-      default -> null;
+      // These also go to whoever has taken a voter's address.
+      case MembershipMessage _ -> null;
+      default -> {
+        refusals.note(message);
+        yield null;
+      }
     };
   }
 

@@ -139,7 +139,10 @@ final class Operator {
   void redirectWorkers() {
     List<Address> doors =
         pool.hosts().stream()
-            .filter(host -> !host.group().workerOnly() || host.ready())
+            .filter(
+                host ->
+                    !host.group().workerOnly()
+                        || (host.ready() && host.machine().credential() == null))
             .map(host -> host.machine().address())
             .toList();
     for (SimulatedHost host : pool.hosts()) {

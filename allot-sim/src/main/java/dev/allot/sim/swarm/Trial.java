@@ -14,6 +14,7 @@ import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.CordonCheck;
 import dev.allot.sim.check.FloodCheck;
+import dev.allot.sim.check.GateCheck;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.LevelCheck;
 import dev.allot.sim.check.ListingCheck;
@@ -198,6 +199,7 @@ public final class Trial {
             jobs,
             new UndoCheck(),
             new CordonCheck(),
+            new GateCheck(),
             answers,
             new FloodCheck(world),
             nemesis)

@@ -33,6 +33,7 @@ import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.rpc.Response;
+import dev.allot.sim.check.GateCheck;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
@@ -86,6 +87,15 @@ class JoinTokenStoriesTest {
     assertThat(stage.runs(_ -> true))
         .allMatch(
             run -> run.machine().equals(thief.machine()) == run.request().lane().equals("rented"));
+  }
+
+  @Test
+  void aWorkerThatOffersSlotsAheadIsNeverRefused() {
+    stage.world.watch(new GateCheck());
+    List<String> ids = stage.submit(2_000, sleep("own", 1));
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test
