@@ -32,6 +32,7 @@ import dev.allot.exec.run.CommandRun;
 import dev.allot.exec.run.Launcher;
 import dev.allot.exec.run.MachineEnd;
 import dev.allot.exec.run.RightOfWay;
+import dev.allot.exec.run.Sleepers;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
@@ -490,6 +491,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               cellMaker,
               new CellPool(cellMaker, config.slots(), background),
               new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer),
+              new Sleepers(timer),
               machineEnd,
               background);
       launcher = ready;

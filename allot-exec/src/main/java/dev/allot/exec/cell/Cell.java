@@ -115,7 +115,7 @@ public final class Cell {
 
   /** Lets the next task's main process stay as a server, if the cell can hold one safely. */
   public void admitServer(ForkServer.Kind kind) throws IOException {
-    if (server == null && mayHoldServer && groups.canHoldServer()) {
+    if (server == null && mayHoldServer && groups.countsAll()) {
       server = new ForkServer(kind, first, groups, processes);
     }
   }

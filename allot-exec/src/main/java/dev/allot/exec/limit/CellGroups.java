@@ -275,8 +275,8 @@ public final class CellGroups {
     return groups.pids() != null;
   }
 
-  /** Whether they can freeze, count and meter a process that stays from task to task. */
-  public boolean canHoldServer() {
+  /** Whether they count CPU time, processes and memory, so that no process need be looked at. */
+  public boolean countsAll() {
     return countsMemory() && countsLoad();
   }
 

@@ -488,6 +488,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
           new LimitWatch(
               cell,
               desired,
+              launcher.sleepers(),
               launch.askedMemoryMb(),
               processLimit,
               launcher.cellMaker().marginBytes(),

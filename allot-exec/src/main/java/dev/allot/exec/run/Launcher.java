@@ -12,6 +12,7 @@ public record Launcher(
     CellMaker cellMaker,
     CellPool cells,
     ScratchWatch scratch,
+    Sleepers sleepers,
     MachineEnd machineEnd,
     Executor background)
     implements AutoCloseable {

@@ -16,9 +16,11 @@ public final class LimitWatch {
   public static final long NO_CEILING = Long.MAX_VALUE;
 
   private static final long LEAST_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long USUAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long LONGEST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SLEEPERS_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int REST_PER_LOOK = 20;
+  private static final long AWAKE = -1;
 
   /** About twice what one core can fill. */
   private static final long BYTES_PER_NANO = 4;
@@ -34,6 +36,7 @@ public final class LimitWatch {
 
   private final Cell cell;
   private final DesiredState desired;
+  private final Sleepers sleepers;
   private final @Nullable Integer askedMb;
   private final long processLimit;
   private final boolean survivesOom;
@@ -47,6 +50,8 @@ public final class LimitWatch {
   private long trippedAtNanos;
   private volatile long heldBytes;
   private volatile boolean atCeiling;
+  private volatile long sleepsAtCpuMicros = AWAKE;
+  private volatile long seenAsleepAtNanos;
 
   /**
    * @param askedMb the task's own limit of memory, which is kept here if no cgroup does that
@@ -56,6 +61,7 @@ public final class LimitWatch {
   public LimitWatch(
       Cell cell,
       DesiredState desired,
+      Sleepers sleepers,
       @Nullable Integer askedMb,
       long processLimit,
       long marginBytes,
@@ -65,14 +71,17 @@ public final class LimitWatch {
     patienceNanos = Math.max(USUAL_PERIOD_NANOS, marginBytes / BYTES_PER_NANO);
     this.cell = cell;
     this.desired = desired;
+    this.sleepers = sleepers;
     this.processLimit = processLimit;
   }
 
   /** Returns how long it can be left alone. */
-  public long follow(boolean atOnce) throws IOException {
+  public long follow(boolean atOnce, boolean seemsAsleep) throws IOException {
     long now = System.nanoTime();
     long wanted = desired.ceilingBytes();
-    if (atOnce || wanted != wantedCeilingBytes || now - dueAtNanos >= 0) {
+    if (atOnce || wanted != wantedCeilingBytes || now - dueAtNanos >= 0 || stirred()) {
+      // Read first, so that the look covers all that the task did up to this count.
+      long cpuMicros = seemsAsleep && cell.groups().countsAll() ? cell.groups().cpuMicros() : AWAKE;
       look();
       if (cell.groups().hasBrake() && (wanted != NO_CEILING || ceilingBytes != NO_CEILING)) {
         noteBraking();
@@ -85,12 +94,55 @@ public final class LimitWatch {
       long end = System.nanoTime();
       long roomNanos = atCeiling ? Long.MAX_VALUE : (ceilingBytes - heldBytes) / BYTES_PER_NANO;
       long restNanos = Math.min(REST_PER_LOOK * (end - now), LONGEST_PERIOD_NANOS);
+      sleepAt(atCeiling ? AWAKE : cpuMicros);
+      if (sleepsAtCpuMicros != AWAKE) {
+        restNanos = Math.min(roomNanos / 2, SLEEPERS_PERIOD_NANOS);
+      }
       // One slow look, as when the peer waited for a CPU, must not leave a ceiling unwatched.
       dueAtNanos =
           end + Math.clamp(roomNanos, LEAST_PERIOD_NANOS, Math.max(USUAL_PERIOD_NANOS, restNanos));
       guard(Math.max(dueAtNanos - end, atCeiling ? 0 : roomNanos));
     }
     return dueAtNanos - now;
+  }
+
+  private void sleepAt(long cpuMicros) {
+    sleepsAtCpuMicros = cpuMicros;
+    seenAsleepAtNanos = System.nanoTime();
+    if (cpuMicros == AWAKE) {
+      sleepers.remove(this);
+    } else {
+      sleepers.add(this);
+    }
+  }
+
+  private boolean stirred() throws IOException {
+    long sleepsAt = sleepsAtCpuMicros;
+    long now = System.nanoTime();
+    boolean still = sleepsAt == AWAKE || cell.groups().cpuMicros() == sleepsAt;
+    if (still) {
+      seenAsleepAtNanos = now;
+    }
+    return !still;
+  }
+
+  /** Any thread may call it. */
+  void wakeIfStirred() {
+    try {
+      if (stirred()) {
+        desired.wake();
+      }
+    } catch (IOException _) {
+      // Its own thread meets the same fault, or has ended and closed the counter.
+      desired.wake();
+    }
+  }
+
+  /** The part of a wait for which the peer meant to leave the task unwatched, or saw it sleep. */
+  long meantNanos(long fromNanos, long waitNanos) {
+    return sleepsAtCpuMicros == AWAKE
+        ? waitNanos
+        : Math.min(waitNanos, Math.max(0, seenAsleepAtNanos - fromNanos) + USUAL_PERIOD_NANOS);
   }
 
   private KillOrder killOrder() {
@@ -176,6 +228,7 @@ public final class LimitWatch {
   }
 
   public void end() throws IOException {
+    sleepAt(AWAKE);
     heldBytes = 0;
     atCeiling = false;
     if (ceilingBytes != NO_CEILING) {

@@ -246,7 +246,10 @@ final class Supervision {
       if (!spawn.cellEmpty() && ((ready & 4) != 0 || stderr.canCopySpill())) {
         stderr.beginCopy();
       }
-      times.look(waitNanos, leftFrozen, Math.max(stdout.stalledNanos(), stderr.stalledNanos()));
+      times.look(
+          limits.meantNanos(polledAtNanos, waitNanos),
+          leftFrozen,
+          Math.max(stdout.stalledNanos(), stderr.stalledNanos()));
       if (spawn.pipeFull()) {
         times.blockedAfter(spawn.probedAfterNanos());
       }
@@ -357,7 +360,8 @@ final class Supervision {
       desired.setTerminate(false);
     }
     boolean asked = askers.addAll(desired.takeAskers());
-    long waitNanos = Math.min(cpu.follow(desired.speed(), asked), limits.follow(asked));
+    long waitNanos =
+        Math.min(cpu.follow(desired.speed(), asked), limits.follow(asked, cpu.asleep()));
     desired.setAsleep(cpu.asleep());
     if (limits.takeTripped()) {
       frozenInAbsence = !frozen;
@@ -368,7 +372,7 @@ final class Supervision {
       frozen = true;
       whollyFrozen = processes.freeze() && !spawn.mayYetThaw();
       // What it holds from here on decides how many more tasks the peer can take.
-      return whollyFrozen ? Math.min(waitNanos, limits.follow(true)) : RETRY_NANOS;
+      return whollyFrozen ? Math.min(waitNanos, limits.follow(true, false)) : RETRY_NANOS;
     }
     if (freezeWanted) {
       processes.keepFrozen();
