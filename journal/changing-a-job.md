@@ -52,6 +52,10 @@ Only the job's shell knows its file's name, and only the peer knows why it kills
 
 ## Snakemake 9
 
-Snakemake's plug-in looks in `sacct` for a row with its array's own id, and takes that row's state for every element. Slurm gives that id to the last element. Here it would make `scancel $SLURM_JOB_ID` in that element end the whole array, and would let Snakemake take unfinished elements for done. But the plug-in first looks for an element as `12_3`, which Slurm never prints in that column. So `sacct` knows this one query, by its columns and the run's UUID, and answers it with such ids. Each element then has its own state.
+Snakemake's plug-in looks in `sacct` for a row with its array's own id, and takes that row's state for every element. Slurm gives that id to the last element. Here it would make `scancel $SLURM_JOB_ID` in that element end the whole array, and would let Snakemake take unfinished elements for done. 0.8.0 also documents that each element's id lies below the array's.
+
+The plug-in first looks for an element as `12_3`, which Slurm never prints in that column. So at first `sacct` knew this one query, by its columns and the run's UUID, and answered with such ids ("Show Snakemake 9 each element's state"). Any other tool that looked for the id which `sbatch` had printed still waited for ever.
+
+Now a listing that tells jobs apart only by raw ids has one more line for each array, with its id and the state of its record. That line never starts, so sums of time stay right. Snakemake so hears of an array when all of it has ended, and takes every element for failed if one has. That is coarser than the special case, and safer than on Slurm. Snakemake itself was not run again; the paragraph below is from before.
 
 Snakemake 9.27.2 was run from its source, with plug-in 2.8.2, on four peers with host names of their own. It came through a failure, a kill for memory, a time limit and a dead peer. It retries a rule inside the step as well, so a job that fails once can still succeed. In an array, every element looks for the first one's output, so all fail if that does. Both are its own doing.

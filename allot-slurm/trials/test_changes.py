@@ -2,7 +2,6 @@
 
 import shutil
 import tempfile
-import uuid
 from pathlib import Path
 
 from slurm_pool import SlurmTestCase
@@ -95,9 +94,15 @@ class Changes(SlurmTestCase):
         self.assertIn("not available", self.fails("sbatch -x $HOSTNAME --wrap true"))
         self.assertIn("not available", self.fails("sbatch --mem=50T --wrap true"))
 
-    def test_snakemake_9_finds_the_state_of_each_element_of_an_array(self) -> None:
-        run = uuid.uuid4()
-        job = self.send(f"-J {run} -a 1-2 --wrap 'test $SLURM_ARRAY_TASK_ID = 2'")
-        poll = f"sacct -X --parsable2 --noheader --format=JobIdRaw,State --name {run}"
-        self.until(lambda: self.ok(poll) == f"{job}_1|FAILED\n{job}_2|COMPLETED\n", 30)
-        self.assertNotIn("_", self.ok(f"sacct -XnP -j {job} -o JobIdRaw,State"))
+    def test_raw_ids_include_the_arrays_own_with_the_state_of_all_its_elements(self) -> None:
+        job = self.send("-a 1-2 --wrap 'test $SLURM_ARRAY_TASK_ID = 2 || sleep 60'")
+
+        def states() -> list[str]:
+            lines = self.ok(f"sacct -XnP -j {job} -o JobIdRaw,State").split()
+            return [line if line.startswith(f"{job}|") else line.split("|")[1] for line in lines]
+
+        self.until(lambda: states() == ["RUNNING", "COMPLETED", f"{job}|RUNNING"], 30)
+        self.ok(f"scancel {job}_1")
+        self.until(lambda: states() == ["CANCELLED", "COMPLETED", f"{job}|CANCELLED"], 30)
+        self.assertEqual(len(self.ok(f"sacct -XnP -j {job} -o JobID,JobIdRaw").split()), 2)
+        self.assertEqual(len(self.ok(f"sacct -XnP -j {job}_2 -o JobIdRaw").split()), 1)

@@ -1,5 +1,6 @@
 package dev.allot.slurm.common;
 
+import dev.allot.api.Job;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -183,6 +184,23 @@ public record SlurmJob(
         submittedAtMs,
         startedAtMs,
         end);
+  }
+
+  /** A line for this element's whole array, which itself never starts. */
+  public SlurmJob asItsArray(Job array) {
+    SlurmState whole =
+        switch (array.state()) {
+          case UNFINISHED, INCOMPLETE ->
+              array.waiting() == array.total() ? SlurmState.PENDING : SlurmState.RUNNING;
+          case SUCCEEDED -> array.skipped() > 0 ? SlurmState.CANCELLED : SlurmState.COMPLETED;
+          case FAILED, UNKNOWN ->
+              array.failed() + array.lost() == 0 ? SlurmState.CANCELLED : SlurmState.FAILED;
+        };
+    int code = whole == SlurmState.FAILED ? 1 : 0;
+    long endedAtMs = requireNonNullElse(array.finishedAtMs(), submittedAtMs);
+    End ending = whole.hasEnded() ? new End(code, 0, endedAtMs, 0, 0, List.of()) : null;
+    return new SlurmJob(
+        job, lane, poolName, task, List.of(), whole, "None", user, tags, "", 0, submittedAtMs, null, ending);
   }
 
   public boolean inArray() {

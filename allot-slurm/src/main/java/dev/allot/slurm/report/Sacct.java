@@ -1,5 +1,9 @@
 package dev.allot.slurm.report;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Task;
@@ -77,12 +81,19 @@ public final class Sacct implements SlurmProgram {
     List<String> titles =
         options.has("format") ? options.list("format") : SlurmOptions.split(byDefault);
     List<ColumnSet.Column<AccountingLine>> columns =
-        known.byTitles(isSnakemakesPoll(options) ? List.of("JobID", "State") : titles);
+        known.byTitles(titles);
     var choice = new StepChoice(SlurmJobId.typedIn(options), new SlurmJobs(caller.client()));
-    List<SlurmJob> jobs = SlurmJob.inOrder(find(options, choice));
+    List<SlurmJob> found = SlurmJob.inOrder(find(options, choice));
+    List<SlurmJob> jobs = options.has("array") ? found : SlurmJob.foldWaiting(found);
+    List<String> ids =
+        titles.stream()
+            .map(title -> title.toLowerCase(Locale.ROOT).replaceFirst("%.*", ""))
+            .filter(title -> title.startsWith("jobid"))
+            .distinct()
+            .toList();
     boolean withSteps = !options.has("allocations");
     List<AccountingLine> lines =
-        (options.has("array") ? jobs : SlurmJob.foldWaiting(jobs))
+        (ids.equals(List.of("jobidraw")) ? withArraysOwnLines(jobs, options, choice) : jobs)
             .stream()
                 .gather(
                     Gatherers.mapConcurrent(
@@ -99,27 +110,45 @@ public final class Sacct implements SlurmProgram {
   }
 
   /**
-   * Snakemake 9 asks for raw ids, but looks for an element as 12_3, and else for its array's id.
-   * Slurm gives that to the last element, whose state Snakemake then takes for that of all.
+   * Slurm gives one element its array's id, by which tools find the array. Here each has an id of its
+   * own, so the array gets a line, with no use to count twice, and the state of the whole job.
    */
-  private static boolean isSnakemakesPoll(SlurmOptions options) {
-    return options.has("noheader")
-        && options.list("format").equals(List.of("JobIdRaw", "State"))
-        && options
-            .value("name")
-            .orElse("")
-            .matches(".*\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private List<SlurmJob> withArraysOwnLines(List<SlurmJob> jobs, SlurmOptions options, StepChoice choice) {
+    var pool = new SlurmJobs(caller.client());
+    Set<SlurmState> states = statesIn(options);
+    return jobs.stream()
+        .collect(Collectors.groupingBy(SlurmJob::job, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                SlurmJobs.CALLS_AT_ONCE,
+                lines -> {
+                  SlurmJob last = lines.getLast();
+                  boolean lacksIt =
+                      choice.wantsAllOf(last.job())
+                          && lines.stream().allMatch(line -> line.indexes().size() == 1);
+                  Optional<SlurmJob> own =
+                      lacksIt ? pool.record(last.job()).map(last::asItsArray) : Optional.empty();
+                  return Stream.concat(
+                      lines.stream(), own.filter(line -> states.contains(line.state())).stream());
+                }))
+        .flatMap(lines -> lines)
+        .toList();
+  }
+
+  private static Set<SlurmState> statesIn(SlurmOptions options) {
+    return SlurmState.parse(options.has("state") ? options.list("state") : List.of("all"));
   }
 
   /** Only its worker knows a running job's steps. */
   private @Nullable Task read(SlurmJob job) {
-    boolean asks = job.state().isOnAPeer() && asked.getAndIncrement() < MOST_ASKED;
+    boolean asks = job.state().isOnAPeer() && job.startedAtMs() != null && asked.getAndIncrement() < MOST_ASKED;
     return asks ? caller.client().task(job.task()) : null;
   }
 
   private List<SlurmJob> find(SlurmOptions options, StepChoice choice) {
-    Set<SlurmState> states =
-        SlurmState.parse(options.has("state") ? options.list("state") : List.of("all"));
+    Set<SlurmState> states = statesIn(options);
     boolean byId = options.has("jobs");
     boolean anyone = byId || options.has("allusers") || options.has("user");
     long fromMs =

@@ -27,6 +27,10 @@ final class StepChoice {
     return jobs;
   }
 
+  boolean wantsAllOf(long job) {
+    return jobs.isEmpty() || jobs.stream().anyMatch(id -> id.job() == job && id.indexes().isEmpty());
+  }
+
   boolean namesAStep() {
     return namesAStep;
   }
