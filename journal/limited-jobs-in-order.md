@@ -12,11 +12,28 @@ People write `--array=1-10%1` to cut a long computation into steps. On real peer
 
 A permit is now for one task, which keeps it through its retries. Three things could still let a later item pass, and each has a story in `ItemOrderStoriesTest`:
 
-- **The request arrives in pieces.** The gateway marks each task with the number of its job's items in the request. Each shard reports how many it has seen, duplicates and refusals included, and the issuer waits until the counts add up. It gives up after 60 s, as a piece may never come.
+- **The request arrives in pieces.** The issuer asks the job's record which items are stored, as the next section tells.
 - **Shards hear at different times** that an awaited job has ended, that a hold is lifted, or that a begin time has come. So they also report tasks that are kept back, with a digest of what they wait for. Such a task stops those with the same digest, which are about to be equally free, and no others. Otherwise one item that fits no peer would stop its job for ever.
 - **A parked queue reports nothing.** We first planned to let the issuer call such queues back. Two shards would then have parked and loaded the same job in turn without end. So up to 1,000 limited jobs on a shard are not parked.
 
 The issuer stores the reports, so its next owner needs no poll. The price is that a job waits while the shard of its next item is away, and that a permit passes through the issuer between any two tasks. In simulation a round still loses under 25 ms, which is the bound that `JobLimitStoriesTest` sets for permits that are reused. Tasks with no item still reuse them.
+
+## No clock for the rest of a request
+
+At first each shard reported how many of a request's items it had seen, and the issuer waited until the counts added up. A resend is another request, whose counts do not add to the first's, so it gave up after 60 s. A job then passed items that came later, and one whose request was repeated in part started 60 s late.
+
+| option | verdict |
+| --- | --- |
+| Each item names its predecessor | Only reasoned about. A resend of some items names the wrong ones, and the issuer would have to remember finished items. |
+| The job waits while its record has any gap | Only reasoned about. An array that is larger than its lane's `max_waiting` would never start, and so never be stored. |
+| The job's control carries the first missing item to the shards | Only reasoned about. Every request would raise the number on which holds and cancels are conditional, and a shard's report can still be late. |
+| **The issuer reads the first missing item from the record, and then has the shards report again** | Built, as `StoredItems`. It stores nothing, so a new owner just asks again. |
+
+The new reports are needed, as an item can be stored and not yet reported. Each names the round that it answers, and is sent only after a commit, so an owner that has been replaced cannot answer. It costs three commits for each request, and none for each item.
+
+Two jobs can each fill the shard on which the other lacks an item, which the 60 s used to undo. So a full lane takes one more task of a job that lacks an item, if none of that job waits on that shard.
+
+The rate of very short tasks has another cause, and is not mended: between two items a permit passes through three commits, where 0.8.0 reused it at once and lost the order.
 
 ## What else shards show through
 

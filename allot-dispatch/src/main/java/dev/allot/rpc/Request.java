@@ -97,7 +97,7 @@ public sealed interface Request {
   record ReportPermits(JobPermitReport report) implements Request {}
 
   /** Asks for a {@link ReportPermits} to this shard. Answered with {@link Response.Reminded}. */
-  record RemindOfPermits(int issuer) implements Request {}
+  record RemindOfPermits(int issuer, @Since(7) @Nullable Long round) implements Request {}
 
   /**
    * Answered with {@link Response.Counted}.

@@ -258,7 +258,7 @@ public final class RpcServer {
               .issuer()
               .receive(permits.report(), more -> reply.accept(new Response.JobPermits(more)));
       case Request.RemindOfPermits reminder -> {
-        shard.limits().reportTo(reminder.issuer());
+        shard.limits().remindedBy(reminder.issuer(), reminder.round());
         reply.accept(new Response.Reminded());
       }
       case Request.CountUnfinished count ->

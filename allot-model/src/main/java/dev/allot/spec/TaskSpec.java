@@ -91,6 +91,11 @@ public record TaskSpec(
     return Task.itemOf(job.name(), key, job.position());
   }
 
+  /** Null unless it must start in the order of its job's items. */
+  public @Nullable Long itemInOrder() {
+    return job.maxRunning() == null || job.afterEach() != null ? null : item();
+  }
+
   /** Tasks for which this is equal prefer the same peers, which then have their image. */
   public @Nullable String affinity() {
     return resources.near() != null || process.image() == null

@@ -173,7 +173,7 @@ public final class Shard {
             results);
     metrics = new ShardMetrics(state, () -> writable() && log.room() == Room.AMPLE, loop);
 
-    issuer = new JobPermitIssuer(state, batch, loop);
+    issuer = new JobPermitIssuer(state, log.term(), batch, loop);
     ageing = new Ageing(state, batch, log, loop);
     openedAtAgeMs = state.ageMs;
     sampledAtAgeMs = state.ageMs;

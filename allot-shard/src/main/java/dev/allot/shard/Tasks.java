@@ -141,9 +141,6 @@ public final class Tasks {
               ? Admitted.UNRECORDED
               : backlog.admit(task, wallMs);
       answers.add(answer);
-      if (!answer.equals(Admitted.MOVED)) {
-        state.limits.arrived(task, state.lanes.get(task.lane()));
-      }
       if (state.acceptedInTerm > acceptedBefore) {
         TaskQueue queue = state.queueOf(requireNonNull(answer.task()));
         if (state.nextQueue > nextQueueBefore) {
@@ -378,8 +375,13 @@ public final class Tasks {
         || scheduled.cause() == Explanation.Cause.NO_ELIGIBLE_PEER) {
       return scheduled;
     }
-    return new Explanation(
-        Explanation.Cause.JOB_LIMIT,
+    if (queue.limit.lacksItem) {
+      return new Explanation(
+          Explanation.Cause.JOB_LIMIT,
+          "Job %s starts its items in order, and lacks the next. Send that again, or go on without it by `allot job close`."
+              .formatted(queue.key().job()));
+    }
+    return new Explanation( Explanation.Cause.JOB_LIMIT,
         (queue.maxRunning() == 1
                 ? "Job %s runs at most %d task at once, and it is the turn of another."
                 : "Job %s runs at most %d tasks at once, and it is the turn of others.")

@@ -1,5 +1,7 @@
 package dev.allot.gateway.job;
 
+import dev.allot.shard.record.JobRecord;
+import dev.allot.shard.job.StoredItems;
 import dev.allot.api.AuditAction;
 import dev.allot.api.AuditQuery;
 import dev.allot.env.Countdown;
@@ -69,16 +71,36 @@ public final class JobErrands {
             other ->
                 rpc.call(
                     other,
-                    new Request.RemindOfPermits(shard.id()),
+                    new Request.RemindOfPermits(shard.id(), shard.issuer().stored.round()),
                     0,
                     Response.Reminded.class,
                     _ -> {},
                     _ -> shard.scope().afterMicros(0, () -> shard.issuer().passOver(other))));
 
+    shard.issuer().stored.readFrom((job, then) -> readItems(shard, job, then));
     shard.jobs().restoreChecks.askBy(sourceOfChecks(shard));
     for (int lane : shard.jobs().lanesToImport()) {
       shard.scope().afterMicros(0, () -> shard.guarded(() -> startImport(shard, lane)));
     }
+  }
+
+  private void readItems(Shard issuer, JobRef job, Consumer<StoredItems.@Nullable Sent> then) {
+    if (!job.livesIn(lanes())) {
+      then.accept(null);
+      return;
+    }
+    StoredItems.Sent unrecorded =
+        new StoredItems.Sent(Long.MIN_VALUE, Long.MAX_VALUE, lanes().get(job.lane()).shards());
+    call(
+        issuer,
+        job.homeIn(lanes()),
+        new Request.ReadUnchecked(List.of(job)),
+        Response.Records.class,
+        found ->
+            then.accept(
+                found == null
+                    ? null
+                    : found.rows().isEmpty() ? unrecorded : new JobRecord(found.rows().getFirst()).items()));
   }
 
   private LaneTree lanes() {

@@ -97,6 +97,7 @@ public final class RequestJobs {
   private final Map<JobRef, Integer> siblingsKnown = new HashMap<>();
   private Set<JobRef> stuck = Set.of();
   private long waitsBeyondNames;
+  private boolean anyInOrder;
 
   /** One of the request's tasks. Its jobs are names until they are opened. */
   private static final class Member {
@@ -170,7 +171,9 @@ public final class RequestJobs {
     Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), asked.firstSender());
     if (task.job().name() != null) {
       JobEntry entry = entryOf(member.lane, task.job().name());
-      entry.tasks.put(members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task)));
+      Long item = level >= 7 ? task.itemInOrder() : null;
+      anyInOrder |= item != null && !entry.tasks.isEmpty();
+      entry.tasks.put(members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task), item));
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
       entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
       entry.anyHeld |= task.job().sentHeld();
@@ -182,6 +185,11 @@ public final class RequestJobs {
       member.entry = entry;
     }
     members.add(member);
+  }
+
+  /** Whether a job has several tasks, whose order must be kept. */
+  boolean anyInOrder() {
+    return anyInOrder;
   }
 
   public void add(OpenPart part) {
@@ -624,10 +632,7 @@ public final class RequestJobs {
             ? member.sources.values().stream().distinct().map(this::refOf).toList()
             : null,
         opened != null && opened.job().id() == JobRef.UNNUMBERED ? Long.valueOf(opened.id()) : null,
-        member.met.isEmpty() ? null : List.copyOf(member.met),
-        null,
-        null,
-        null);
+        member.met.isEmpty() ? null : List.copyOf(member.met), null, opened == null ? null : opened.lacksItem(), null);
   }
 
   private TaskSpec resolved(Member member) {

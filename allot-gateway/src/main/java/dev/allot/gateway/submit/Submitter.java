@@ -126,7 +126,7 @@ public final class Submitter {
     private final Item[] items;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
-    private final OrderedItems inOrder = new OrderedItems();
+    
     private final SerialPieces<Piece> serial =
         new SerialPieces<>(
             this::call,
@@ -262,7 +262,7 @@ public final class Submitter {
                 task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
                 senders.get(next).orElse(null));
         jobs().add(spec, task, array == null ? TaskDigest::of : array::digestOf);
-        inOrder.add(spec, firstOrigin + next);
+        
         items[next] =
             new Item(
                 next,
@@ -387,7 +387,7 @@ public final class Submitter {
       } else {
         toSearchFor.add(item);
         // Several searches could end in any order.
-        if (toSearchFor.size() == KEYS_PER_SEARCH && !inOrder.any()) {
+        if (toSearchFor.size() == KEYS_PER_SEARCH && !jobs().anyInOrder()) {
           search(lanes, List.copyOf(toSearchFor));
           toSearchFor.clear();
         }
@@ -402,7 +402,7 @@ public final class Submitter {
               ? null
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
-      task = router.view().level() >= 7 ? inOrder.mark(task) : task;
+      
       return array == null ? task.sealedBy(context.sealer()) : array.seal(task, context.sealer());
     }
 
@@ -410,7 +410,7 @@ public final class Submitter {
       Piece piece = unsent.computeIfAbsent(shard, _ -> new Piece());
       piece.items.add(item);
       piece.cost += item.cost() + jobs().costOfWaits(item.index());
-      if (piece.cost >= (inOrder.any() ? COST_PER_SERIAL_PIECE : COST_PER_PIECE)) {
+      if (piece.cost >= (jobs().anyInOrder() ? COST_PER_SERIAL_PIECE : COST_PER_PIECE)) {
         unsent.remove(shard);
         dispatch(shard, piece);
       }
@@ -449,7 +449,7 @@ public final class Submitter {
 
     /** Only for the sake of order does a piece wait, as each then takes a commit of its own. */
     private void dispatch(int shard, Piece piece) {
-      if (inOrder.any()) {
+      if (jobs().anyInOrder()) {
         serial.add(shard, piece);
       } else {
         call(shard, piece);
@@ -476,7 +476,7 @@ public final class Submitter {
                 answers[item.index()] = answer(shard, item, sent.get(i), admitted, jobId);
               }
             }
-            if (inOrder.any()) {
+            if (jobs().anyInOrder()) {
               moved.forEach(item -> refuse(item.index(), SPREAD_MEANWHILE));
               moved.clear();
               serial.answered(shard, passingErrorOf(items));
@@ -489,7 +489,7 @@ public final class Submitter {
           failure -> {
             Submission.Status status =
                 failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
-            if (inOrder.any()) {
+            if (jobs().anyInOrder()) {
               serial.answered(shard, failure.toError());
             }
             fail(items, status, failure.toError(), failure.overloaded());

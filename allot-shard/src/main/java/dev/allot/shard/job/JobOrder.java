@@ -7,11 +7,9 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import dev.allot.shard.model.JobPermitReport;
-import dev.allot.shard.model.JobPermitReport.Arrival;
 import dev.allot.shard.model.JobPermitReport.Part;
 import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.model.SentTogether;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,17 +29,15 @@ final class JobOrder {
   private final Table<JobRef, Integer, Part> waiting =
       Tables.newCustomTable(new LinkedHashMap<>(), TreeMap::new);
 
-  /** Requests that have been seen whole. Shards forget them at different times. */
-  private final Set<SentTogether> whole = new HashSet<>();
-
-  /** A job's items from this one on may have lower ones on their way. */
-  private final Map<JobRef, Long> arrivingFrom = new HashMap<>();
+  private final StoredItems stored;
 
   private record Placed(int shard, Part part, Turn turn) {}
 
-  /** {@code all} has each shard's last report, with the new one. */
-  void follow(
-      @Nullable JobPermitReport before, JobPermitReport after, Collection<JobPermitReport> all) {
+  JobOrder(StoredItems stored) {
+    this.stored = stored;
+  }
+
+  void follow(@Nullable JobPermitReport before, JobPermitReport after) {
     if (before != null) {
       before.parts().forEach(part -> waiting.remove(part.job(), before.shard()));
     }
@@ -50,40 +46,8 @@ final class JobOrder {
         waiting.put(part.job(), after.shard(), part);
       }
     }
-    if (before == null || !before.arrivalsOrNone().equals(after.arrivalsOrNone())) {
-      count(all.stream().flatMap(report -> report.arrivalsOrNone().stream()).toList());
-    }
-  }
-
-  private void count(List<Arrival> arrivals) {
-    Multiset<SentTogether> arrived = HashMultiset.create();
-    arrivals.forEach(arrival -> arrived.add(arrival.request(), arrival.tasks()));
-    whole.retainAll(arrived.elementSet());
-    arrivingFrom.clear();
-    for (Arrival arrival : arrivals) {
-      if (arrived.count(arrival.request()) >= arrival.request().tasks()) {
-        whole.add(arrival.request());
-      } else if (!whole.contains(arrival.request())) {
-        arrivingFrom.merge(arrival.job(), arrival.firstItem(), Math::min);
-      }
-    }
-  }
-
-  /** For storing. A new owner could not add a request up again, once some shard has moved. */
-  JobPermitReport withWholeRequests(JobPermitReport report) {
-    List<Arrival> arrivals =
-        report.arrivalsOrNone().stream()
-            .map(
-                one ->
-                    whole.contains(one.request())
-                        ? new Arrival(
-                            one.job(), one.request(), one.request().tasks(), one.firstItem())
-                        : one)
-            .toList();
-    return arrivals.isEmpty()
-        ? report
-        : new JobPermitReport(
-            report.shard(), report.term(), report.number(), report.parts(), report.era(), arrivals);
+    stored.keepOnly(jobs());
+    stored.heard(after);
   }
 
   Set<JobRef> jobs() {
@@ -109,8 +73,7 @@ final class JobOrder {
         keptBack.add(turn.kind());
       } else if (turn.state() == Turn.State.UNLISTED
           || keptBack.contains(turn.kind())
-          || (arrivingFrom.containsKey(job) && turn.item() >= arrivingFrom.get(job))
-          || shards.size() >= free.applyAsInt(placed.part)) {
+          || shards.size() >= free.applyAsInt(placed.part) || !stored.covers(job, turn.item())) {
         break;
       } else {
         shards.add(placed.shard);

@@ -47,15 +47,18 @@ public final class JobPermitIssuer {
   private final Map<JobRef, SequencedMap<Integer, JobPermitReport.Part>> lines =
       new LinkedHashMap<>();
 
-  private final JobOrder order = new JobOrder();
+  public final StoredItems stored;
+  private final JobOrder order;
 
   private IntConsumer remind = _ -> {};
   private long nextRollCallMs;
 
-  public JobPermitIssuer(ShardState state, ShardBatch batch, Loop loop) {
+  public JobPermitIssuer(ShardState state, long term, ShardBatch batch, Loop loop) {
     this.state = state;
     this.batch = batch;
     this.loop = loop;
+    stored = new StoredItems(term, batch, loop, shard -> remind.accept(shard), this::remindNextInOrder);
+    order = new JobOrder(stored);
     for (Store.Row row :
         batch.scan(
             RowKeys.permits(0),
@@ -93,7 +96,8 @@ public final class JobPermitIssuer {
           part.next() == null
               ? grant(report.shard(), part)
               : Collections.frequency(order.next(part.job(), this::free), report.shard());
-      more.add(overdrawn(part) ? JobPermitReport.OVERDRAWN : granted);
+      int answer = granted == 0 && stored.lacksAny(part.job()) ? JobPermitReport.LACKS_ITEM : granted;
+      more.add(overdrawn(part) ? JobPermitReport.OVERDRAWN : answer);
       held.add(part.granted(granted));
       if (part.keeps() > had.getOrDefault(part.job(), 0)) {
         recallPermits(part.job(), report.shard());
@@ -102,12 +106,16 @@ public final class JobPermitIssuer {
     JobPermitReport after = report.withParts(held);
     record(after);
     if (changed || !after.equals(report)) {
-      batch.put(RowKeys.permits(report.shard()), order.withWholeRequests(after));
+      batch.put(RowKeys.permits(report.shard()), after);
       batch.afterCommit(() -> reply.accept(more));
     } else {
       reply.accept(more);
     }
     remindFirstInLines();
+    remindNextInOrder();
+  }
+
+  private void remindNextInOrder() {
     order.jobs().stream()
         .flatMap(job -> order.next(job, this::free).stream())
         .distinct()
@@ -135,11 +143,8 @@ public final class JobPermitIssuer {
   }
 
   /** What a new owner must know of a report, to keep the order of items. */
-  private static List<Object> inOrder(JobPermitReport report) {
-    return Stream.<Object>concat(
-            report.parts().stream().filter(part -> part.next() != null),
-            report.arrivalsOrNone().stream())
-        .toList();
+  private static List<JobPermitReport.Part> inOrder(JobPermitReport report) {
+    return report.parts().stream().filter(part -> part.next() != null).toList();
   }
 
   /** Keeps nothing aside for a shard that cannot be reached. */
@@ -160,7 +165,7 @@ public final class JobPermitIssuer {
     }
     for (JobPermitReport report : List.copyOf(reports.values())) {
       long silentMs = loop.nowMs() - contactAtMs.getOrDefault(report.shard(), 0L);
-      if ((!report.parts().isEmpty() || report.arrivals() != null) && silentMs >= REMIND_AFTER_MS) {
+      if (!report.parts().isEmpty() && silentMs >= REMIND_AFTER_MS) {
         contactAtMs.put(report.shard(), loop.nowMs());
         remind.accept(report.shard());
       }
@@ -174,7 +179,7 @@ public final class JobPermitIssuer {
     }
     report.parts().forEach(part -> count(part.job(), part.keeps()));
     contactAtMs.put(report.shard(), loop.nowMs());
-    order.follow(before, report, reports.values());
+    order.follow(before, report);
   }
 
   private void count(JobRef job, int more) {

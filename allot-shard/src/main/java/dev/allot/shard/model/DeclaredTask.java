@@ -1,5 +1,6 @@
 package dev.allot.shard.model;
 
+import dev.allot.api.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key null if it can only come under another key, as its own belongs to a different task
  * @param digest of its content, or {@link #ANY_CONTENT}
+ * @param item null unless later items wait for it
  */
-public record DeclaredTask(@Nullable String key, long digest) {
+public record DeclaredTask(@Nullable String key, long digest, @Since(7) @Nullable Long item) {
   public static final long ANY_CONTENT = 0;
 
   /** Starts the keys that peers and clients make up, and may draw anew after a refusal. */
@@ -21,6 +23,10 @@ public record DeclaredTask(@Nullable String key, long digest) {
 
   /** In a gap, it precedes a key that has turned out to belong to a different task. */
   private static final String TAKEN = MADE_UP + "\0";
+
+  public DeclaredTask(@Nullable String key, long digest) {
+    this(key, digest, null);
+  }
 
   /** Data format 4 declared a task that had no key by its digest alone. */
   public static DeclaredTask imported(long digest) {

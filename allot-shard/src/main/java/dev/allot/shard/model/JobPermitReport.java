@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number rises within the term, so that a late report is known
  * @param era see {@link dev.allot.lane.LaneTree#eraOf}
- * @param arrivals null if there are none
+ * @param round the latest of the issuer's rounds of reports that the shard had heard of
  */
 public record JobPermitReport(
     int shard,
@@ -22,9 +22,12 @@ public record JobPermitReport(
     long number,
     List<Part> parts,
     long era,
-    @Since(7) @Nullable List<Arrival> arrivals) {
+    @Since(7) @Nullable Long round) {
   /** Answers a part in place of a number of permits: the shards hold more than its limit. */
   public static final int OVERDRAWN = -1;
+
+  /** The same, for a job that waits for an item which is not stored. */
+  public static final int LACKS_ITEM = -2;
 
   /**
    * The permits of one job.
@@ -76,20 +79,8 @@ public record JobPermitReport(
     }
   }
 
-  /**
-   * How many of a request's tasks have reached this shard, whether or not it took them.
-   *
-   * @param firstItem the lowest among those
-   */
-  @Since(7)
-  public record Arrival(JobRef job, SentTogether request, int tasks, long firstItem) {}
-
-  public List<Arrival> arrivalsOrNone() {
-    return requireNonNullElse(arrivals, List.of());
-  }
-
   public JobPermitReport withParts(List<Part> others) {
-    return new JobPermitReport(shard, term, number, others, era, arrivals);
+    return new JobPermitReport(shard, term, number, others, era, round);
   }
 
   public boolean follows(JobPermitReport other) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param importedJobId the id that users know its job by, if {@code jobId} is not that
  * @param met the waits that were over when it was sent, and count only after a restore
  * @param openDigest its digest before its secrets were sealed, which no new key changes
- * @param sentWith null unless it must start in order, and its request has others of its job
+ * @param lacked true if its job's later items may be waiting for it
  * @param common set only in a list that is packed
  */
 public record NewTask(
@@ -44,7 +44,7 @@ public record NewTask(
     @Since(6) @Nullable Long importedJobId,
     @Since(6) @Nullable List<Dependency> met,
     @Since(6) @Nullable Long openDigest,
-    @Since(7) @Nullable SentTogether sentWith,
+    @Since(7) @Nullable Boolean lacked,
     @Since(7) @Nullable CommonRun common) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
@@ -85,11 +85,7 @@ public record NewTask(
   }
 
   public NewTask sealedAs(TaskSpec sealed, long digest) {
-    return with(sealed, digest, sentWith, common);
-  }
-
-  public NewTask among(SentTogether others) {
-    return with(spec, openDigest, others, common);
+    return with(sealed, digest, common);
   }
 
   /** The same tasks, with each common part only once. */
@@ -110,13 +106,13 @@ public record NewTask(
   }
 
   private NewTask withCommon(TaskSpec other, @Nullable CommonRun mark) {
-    return with(other, openDigest, sentWith, mark);
+    return with(other, openDigest, mark);
   }
 
   private NewTask with(
       TaskSpec other,
       @Nullable Long digest,
-      @Nullable SentTogether others,
+      
       @Nullable CommonRun mark) {
     return new NewTask(
         lane,
@@ -132,8 +128,7 @@ public record NewTask(
         importedJobId,
         met,
         digest,
-        others,
-        mark);
+        lacked, mark);
   }
 
   /** Null unless it is of a job that has a record. */

@@ -6,7 +6,6 @@ import dev.allot.codec.Codec;
 import dev.allot.shard.model.Dependency;
 import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.QueueKey;
-import dev.allot.shard.model.SentTogether;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -119,7 +118,7 @@ final class ItemTurns {
     long place = Long.MIN_VALUE;
     for (int i = 0; i < tasks.size(); i++) {
       OpenTask task = tasks.get(i);
-      Long item = SentTogether.itemInOrder(task.spec());
+      Long item = task.spec().itemInOrder();
       if (item == null) {
         return false;
       }

@@ -28,6 +28,9 @@ public final class JobLimit {
   /** Its tasks that are with workers, even if they are parked or were given up as cancelled. */
   public int inUse;
 
+  /** Whether the job waits for an item that is not stored, as the issuer last said. */
+  public boolean lacksItem;
+
   private final Predicate<TaskQueue> placeable;
   private final ItemTurns turns = new ItemTurns();
   private final boolean mayStay;

@@ -8,7 +8,6 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.NewTask;
-import dev.allot.shard.model.SentTogether;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ public final class JobLimits {
   private static final int SHAPES_REMEMBERED = 1_000;
 
   /** So many limited jobs stay in memory, and are sure to keep their order. */
-  static final int MOST_IN_ORDER = 1_000;
+  private static final int MOST_IN_ORDER = 1_000;
 
   private final int shard;
   private final long term;
@@ -81,7 +80,15 @@ public final class JobLimits {
   }
 
   /** An issuer has permits to give, or holds some in this shard's name. */
-  public void reportTo(int home) {
+  public void remindedBy(int home, @Nullable Long round) {
+    Issuer issuer = issuer(home);
+    if (round != null && (issuer.round == null || round > issuer.round)) {
+      issuer.round = round;
+    }
+    reportTo(home);
+  }
+
+  private void reportTo(int home) {
     Issuer issuer = issuer(home);
     issuer.mustRepeat = true;
     issuer.failed = false;
@@ -128,17 +135,6 @@ public final class JobLimits {
     return lane.leaf() ? lane.shards().getFirst() : shard;
   }
 
-  /** Call it for each task that was sent to the right shard, whatever its answer. */
-  public void arrived(NewTask task, Lane lane) {
-    Long item = task.sentWith() == null ? null : SentTogether.itemInOrder(task.spec());
-    if (item != null) {
-      Issuer issuer = issuer(homeOf(lane));
-      JobRef job = JobRef.named(lane, requireNonNullElse(task.spec().job().name(), ""));
-      issuer.arrivals.add(job, requireNonNull(task.sentWith()), task.origin(), item, loop.nowMs());
-      issuer.reportSoon();
-    }
-  }
-
   public void remove(TaskQueue queue) {
     JobLimit limit = queue.limit;
     if (limit != null && limit.queues.remove(queue) && limit.queues.isEmpty()) {
@@ -160,9 +156,6 @@ public final class JobLimits {
       issuer.limits.values().stream()
           .filter(limit -> limit.isDueATrim(nowMs))
           .forEach(this::changed);
-      if (issuer.arrivals.expire(loop.nowMs())) {
-        issuer.reportSoon();
-      }
       boolean again = issuer.failed || issuer.wantsMore();
       if (again && loop.nowMs() - issuer.toldAtMs >= ASK_AGAIN_MS) {
         reportTo(issuer.home);
@@ -178,10 +171,11 @@ public final class JobLimits {
   private final class Issuer {
     final int home;
     final Map<JobRef, JobLimit> limits = new LinkedHashMap<>();
-    final RecentArrivals arrivals = new RecentArrivals();
+    
 
     List<JobPermitReport.Part> told = List.of();
-    @Nullable List<JobPermitReport.Arrival> toldArrivals;
+    @Nullable Long round;
+    @Nullable Long toldRound;
     long toldAtMs;
     boolean first = true;
     boolean busy;
@@ -211,18 +205,18 @@ public final class JobLimits {
           parts.add(part);
         }
       }
-      List<JobPermitReport.Arrival> arrived = arrivals.report();
-      boolean news = !parts.equals(told) || !Objects.equals(arrived, toldArrivals);
+      
+      boolean news = !parts.equals(told) || !Objects.equals(round, toldRound);
       if (failed || !(news || mustRepeat)) {
         busy = false;
         return;
       }
       mustRepeat = false;
       told = parts;
-      toldArrivals = arrived;
+      toldRound = round;
       toldAtMs = loop.nowMs();
       JobPermitReport report =
-          new JobPermitReport(shard, term, ++reports, parts, era.getAsLong(), arrived);
+          new JobPermitReport(shard, term, ++reports, parts, era.getAsLong(), round);
       Runnable send =
           () -> post.send(home, report, more -> batch.guarded(() -> answered(parts, more)));
       // Until the end of a task is committed, a new owner could take it to be running. Nor is an
@@ -239,6 +233,9 @@ public final class JobLimits {
       failed = more == null;
       for (int i = 0; more != null && i < parts.size(); i++) {
         JobLimit limit = limits.get(parts.get(i).job());
+        if (limit != null) {
+          limit.lacksItem = more.get(i) == JobPermitReport.LACKS_ITEM;
+        }
         if (limit != null && more.get(i) > 0) {
           limit.granted(more.get(i), loop.nowMs());
           changed(limit);

@@ -1,5 +1,6 @@
 package dev.allot.shard.record;
 
+import dev.allot.shard.job.StoredItems;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -119,6 +120,9 @@ public final class JobRecord {
   /** Its place in the {@link JobIndex}; null until it is there. */
   @Nullable Long createdAtMs;
 
+  /** The highest that it was sent of the items that start in order. */
+  @Nullable Long lastItem;
+
   /** As it was read; null if it is new. */
   final @Nullable RecordRow stored;
 
@@ -159,6 +163,7 @@ public final class JobRecord {
     sealed = Boolean.TRUE.equals(row.sealed());
     subscription = row.subscription();
     createdAtMs = row.createdAtMs();
+    lastItem = row.lastItem();
     control = requireNonNullElse(row.control(), JobControl.NONE);
   }
 
@@ -197,8 +202,7 @@ public final class JobRecord {
         imagesOrNull(),
         spareIdsOrNull(),
         sealed ? true : null,
-        subscription,
-        createdAtMs);
+        subscription, createdAtMs, lastItem);
   }
 
   public @Nullable Integer spareIdsOrNull() {
@@ -342,7 +346,7 @@ public final class JobRecord {
         request,
         (_, gap) ->
             gap.stage() == RecordRow.Stage.UNDER_WAY
-                ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERDUE, gap.size())
+                ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERDUE, gap.size(), gap.firstItem())
                 : gap);
   }
 
@@ -358,6 +362,23 @@ public final class JobRecord {
 
   boolean becameWhole() {
     return stored != null && whole() && !new JobRecord(stored).whole();
+  }
+
+  /** A job that its sender has given up waits for no item. */
+  public StoredItems.Sent items() {
+    return new StoredItems.Sent(
+        requireNonNullElse(lastItem, Long.MIN_VALUE),
+        gaps.values().stream()
+            .filter(_ -> !abandoned)
+            .mapToLong(gap -> requireNonNullElse(gap.firstItem(), Long.MAX_VALUE))
+            .reduce(Long.MAX_VALUE, Math::min),
+        List.copyOf(Maps.filterValues(tallies, tally -> tally.unfinished() > 0).keySet()));
+  }
+
+  /** Whether a request has ended, or is overdue, without an item that later ones wait for. */
+  boolean lacksItem() {
+    return gaps.values().stream()
+        .anyMatch(gap -> gap.firstItem() != null && gap.stage() != RecordRow.Stage.UNDER_WAY);
   }
 
   /** How many tasks it is known to lack. */

@@ -60,6 +60,7 @@ public record Opening(
    * @param refusal why the job takes no new task; a resend may still get its id
    * @param images those that all the job's tasks must have
    * @param closed true if the refusal is for its seal, so that the request was not entered
+   * @param lacksItem true if its items wait for one that an earlier request did not store
    */
   public record Answer(
       JobRef job,
@@ -70,8 +71,10 @@ public record Opening(
       @Nullable ApiError refusal,
       JobControl control,
       @Since(6) @Nullable Map<String, String> images,
-      @Since(7) @Nullable Boolean closed) {
-    Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
+      @Since(7) @Nullable Boolean closed,
+ @Since(7) @Nullable Boolean lacksItem) {
+
+ Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
       this(job, mayCloseCycle, parts, refusal, null);
     }
 
@@ -94,8 +97,7 @@ public record Opening(
           parts,
           refusal,
           job.control,
-          job.imagesOrNull(),
-          closed);
+          job.imagesOrNull(), closed, job.lacksItem() ? true : null);
     }
   }
 }

@@ -46,7 +46,8 @@ public record RecordRow(
     @Since(6) @Nullable Integer spareIds,
     @Since(7) @Nullable Boolean sealed,
     @Since(7) @Nullable Subscription subscription,
-    @Since(7) @Nullable Long createdAtMs) {
+    @Since(7) @Nullable Long createdAtMs,
+ @Since(7) @Nullable Long lastItem) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same
@@ -70,8 +71,9 @@ public record RecordRow(
    * The tasks of one request that are not known to be stored. A row of their own lists them.
    *
    * @param size the request's {@code job_size}, which counts unless the request stores nothing
+   * @param firstItem the lowest of its tasks that start in order
    */
-  public record Gap(int tasks, Stage stage, long size) {}
+  public record Gap(int tasks, Stage stage, long size, @Since(7) @Nullable Long firstItem) {}
 
   /** Of a gap's request. */
   public enum Stage {

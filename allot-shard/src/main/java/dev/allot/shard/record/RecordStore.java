@@ -231,7 +231,15 @@ public final class RecordStore {
       record.gaps.remove(request);
       record.size = Math.max(record.size, size);
     } else {
-      RecordRow.Gap gap = new RecordRow.Gap(tasks.size(), stage, size);
+      Long firstItem = null;
+      for (DeclaredTask task : tasks) {
+        Long item = task.item();
+        if (item != null) {
+          firstItem = firstItem == null ? item : Math.min(firstItem, item);
+          record.lastItem = record.lastItem == null ? item : Math.max(record.lastItem, item);
+        }
+      }
+      RecordRow.Gap gap = new RecordRow.Gap(tasks.size(), stage, size, firstItem);
       record.gaps.put(request, gap);
       batch.insert(keyOfGap(record, request, gap), new GapRow(record.ref, request, tasks));
     }

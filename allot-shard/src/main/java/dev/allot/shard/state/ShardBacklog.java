@@ -158,14 +158,17 @@ public final class ShardBacklog {
       return "job " + key.job() + " was cancelled, and takes no new task";
     }
     String limit = limitReached(lane, key);
-    return limit == null || mustMakeRoom(task)
+    return limit == null || mustMakeRoom(task, key.job())
         ? null
         : "lane " + lane.path() + " is at its limit of " + limit;
   }
 
-  /** A lane that is full of tasks that wait for a job must still take the rest of that job. */
-  private boolean mustMakeRoom(NewTask task) {
+  /** A lane that is full of tasks that wait for a job, or an item, must still take that. */
+  private boolean mustMakeRoom(NewTask task, String job) {
     LaneQueues queues = state.lanePart(task.lane()).waiting();
+    if (task.lacked() != null && queues.ofJob(job).stream().allMatch(own -> own.waiting() == 0)) {
+      return true;
+    }
     return task.waitsAreOver()
         && queues.waitingTasks() > 0
         && queues.waitingTasks() == queues.awaitingJobs();

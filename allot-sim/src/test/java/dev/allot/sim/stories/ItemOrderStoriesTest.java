@@ -1,5 +1,8 @@
 package dev.allot.sim.stories;
 
+import dev.allot.api.Explanation;
+import dev.allot.lane.Lane;
+import java.util.function.BiFunction;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
@@ -207,9 +210,84 @@ class ItemOrderStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("A shard awaits the rest of a request for only 60 s")
   void noItemPassesOneThatIsSentAgainMinutesLater() {
-    int shard = requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards().getLast();
+    SimulatedHost door = loseSubmissionsToOneShard();
+    stage.world.afterMs(90_000, stage.world.network()::heal);
+
+    sendUntilStored(door, array(30, task -> task));
+    stage.world.runForMs(70_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  @Test
+  void aJobSaysThatItLacksAnItemAndGoesOnOnceItIsClosed() {
+    SimulatedHost door = loseSubmissionsToOneShard();
+    List<Submission> answers =
+        stage.call(door, (api, reply) -> api.submit(TaskBatch.of(array(30, task -> task)), null, reply));
+    List<Long> stored =
+        upTo(30).stream().filter(item -> answers.get(item.intValue() - 1).id() != null).toList();
+    stage.world.runForMs(600_000);
+
+    assertThat(started()).isEqualTo(upTo(started().size())).hasSizeLessThan(stored.size());
+    String waiting = requireNonNull(answers.get(stored.getLast().intValue() - 1).id());
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(waiting, reply)).message())
+        .contains("lacks the next");
+
+    stage.close("a", "j", null);
+    stage.world.runForMs(10_000);
+    assertThat(started()).isEqualTo(stored);
+  }
+
+  @Test
+  void aRequestThatIsRepeatedInPartDelaysNothing() {
+    List<TaskRequest> tasks = array(30, task -> task);
+    stage.submit(tasks.subList(0, 20));
+    SimulatedHost door = loseSubmissionsToOneShard();
+    stage.<List<Submission>>call(door, (api, reply) -> api.submit(TaskBatch.of(tasks), null, reply));
+    stage.world.network().heal();
+    sendUntilStored(door, tasks);
+    stage.world.runForMs(5_000);
+
+    assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  /** Each has filled the shard of the other's first item. */
+  @Test
+  void jobsThatFillALaneStillGetTheItemsThatTheyLack() {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, 4, null, 4L), "b", lane(1)));
+    stage.world.runForMs(3_000);
+    Lane lane = requireNonNull(stage.view().poolConfig().lanes().leaf("a"));
+    BiFunction<String, Integer, TaskRequest> item =
+        (job, place) ->
+            IntStream.range(0, 100)
+                .mapToObj(n -> job + place + "-" + n)
+                .filter(key -> lane.shardOf(key) == lane.shards().get((job.charAt(0) + place) % 2))
+                .map(key -> item(0).job(job).key(key).position((long) place).build())
+                .findFirst()
+                .orElseThrow();
+    for (String job : List.of("j", "k")) {
+      int shard = lane.shardOf(requireNonNull(item.apply(job, 1).key()));
+      List<TaskRequest> both = List.of(item.apply(job, 1), item.apply(job, 2));
+      stage.<List<Submission>>call(
+          loseSubmissionsTo(shard), (api, reply) -> api.submit(TaskBatch.of(both), null, reply));
+      stage.world.network().heal();
+    }
+    assertThat(stage.runs(_ -> true)).isEmpty();
+
+    stage.submit(List.of(item.apply("j", 1), item.apply("k", 1)));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.runs(_ -> true)).hasSize(4);
+  }
+
+  private SimulatedHost loseSubmissionsToOneShard() {
+    return loseSubmissionsTo(
+        requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards().getLast());
+  }
+
+  /** Answers with a peer that must use the network for them. */
+  private SimulatedHost loseSubmissionsTo(int shard) {
     stage
         .world
         .network()
@@ -218,12 +296,7 @@ class ItemOrderStoriesTest {
                 sent.body() instanceof CallMessage.Call call
                     && call.request() instanceof Request.Submit
                     && call.shard() == shard);
-    stage.world.afterMs(90_000, stage.world.network()::heal);
-
-    sendUntilStored(stage.replicas(shard).getLast(), array(30, task -> task));
-    stage.world.runForMs(70_000);
-
-    assertThat(started()).isEqualTo(upTo(30));
+    return stage.replicas(shard).getLast();
   }
 
   /** As the clients do. */
