@@ -56,6 +56,14 @@ class Bench:
         with ThreadPoolExecutor(SENDERS) as senders:
             list(senders.map(some, range(0, count, TASKS_PER_REQUEST)))
 
+    def has_job(self, job: str) -> bool:
+        try:
+            return bool(self.client.call("GET", f"/v1/jobs/{job}"))
+        except RuntimeError as failure:
+            if ": 404 " in str(failure):
+                return False
+            raise
+
     def page(self, **query: object) -> Json:
         return self.client.call("GET", f"/v1/jobs?{urlencode(query)}")
 

@@ -1,7 +1,9 @@
 """Each row adds to the pool, times calls, and checks their answers."""
 
+import math
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 from blackbox.oldpool.bench import PAUSED, TEAMS, Bench, expect
 
@@ -64,10 +66,10 @@ def array(bench: Bench, size: int) -> None:
         expect("squeue", bench.allot(f"slurm squeue -h -A {TEAMS[0]}"), "")
 
 
-def send_array(bench: Bench, size: int) -> str:
-    (bench.folder / "job.sh").write_text(f"#!/bin/sh\n# {uuid.uuid4().hex * 32}\ntrue\n")
-    options = f"--parsable -A {TEAMS[0]} --hold -o /dev/null --array 1-{size}"
-    return bench.allot(f"slurm sbatch {options} job.sh").strip()
+def send_array(bench: Bench, size: int, lane: str = TEAMS[0]) -> str:
+    (bench.folder / f"{lane}.sh").write_text(f"#!/bin/sh\n# {uuid.uuid4().hex * 32}\ntrue\n")
+    options = f"--parsable -A {lane} --hold -o /dev/null --array 1-{size}"
+    return bench.allot(f"slurm sbatch {options} {lane}.sh").strip()
 
 
 def await_cancelled(bench: Bench, job: str, size: int) -> None:
@@ -94,17 +96,25 @@ def limited(bench: Bench, count: int) -> None:
     bench.rest("at rest beside them")
 
 
+def results(bench: Bench, count: int) -> list[str]:
+    """Arrays that are cancelled, which makes results three times as fast as running tasks does."""
+
+    def make(number: int) -> str:
+        size = min(LARGEST_ARRAY, count - number * LARGEST_ARRAY)
+        job = send_array(bench, size, TEAMS[number % len(TEAMS)])
+        bench.allot(f"slurm scancel {job}")
+        await_cancelled(bench, job, size)
+        return job
+
+    with bench.timed(f"making {count} results"), ThreadPoolExecutor(2) as senders:
+        return list(senders.map(make, range(math.ceil(count / LARGEST_ARRAY))))
+
+
 def expiry(bench: Bench, count: int) -> None:
     """Adds this many results, and then has all that the pool keeps fall due at once."""
-    sent = []
-    with bench.timed(f"making {count} results"):
-        for first in range(0, count, LARGEST_ARRAY):
-            size = min(LARGEST_ARRAY, count - first)
-            sent.append(send_array(bench, size))
-            bench.allot(f"slurm scancel {sent[-1]}")
-            await_cancelled(bench, sent[-1], size)
+    sent = results(bench, count)
     with bench.timed("their expiry"):
         bench.set_retention("10s")
-        while {str(job["id"]) for job in bench.page(lane=TEAMS[0], limit=PAGE)["jobs"]} & {*sent}:
+        while any(map(bench.has_job, sent)):
             time.sleep(POLL_S)
     bench.set_retention("7d")
