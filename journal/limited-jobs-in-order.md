@@ -31,7 +31,7 @@ At first each shard reported how many of a request's items it had seen, and the 
 
 The new reports are needed, as an item can be stored and not yet reported. Each names the round that it answers, and is sent only after a commit, so an owner that has been replaced cannot answer. It costs three commits for each request, and none for each item.
 
-Two jobs can each fill the shard on which the other lacks an item, which the 60 s used to undo. So a full lane takes one more task of a job that lacks an item, if none of that job waits on that shard.
+Two jobs can each fill the shard on which the other lacks an item, which the 60 s used to undo. So a full lane takes the first item that a job lacks, unless that job has tasks on the shard which can still run. A first try asked that none of its tasks wait there, and two of 60 swarm seeds, whose requests overtake each other, then never ended.
 
 The rate of very short tasks has another cause, and is not mended: between two items a permit passes through three commits, where 0.8.0 reused it at once and lost the order.
 

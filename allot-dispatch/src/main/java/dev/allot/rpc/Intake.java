@@ -178,9 +178,6 @@ final class Intake {
     first.startTag = virtualTime + call.cost() / first.share;
     if (closed(call.shard())) {
       end(call);
-    } else if (!call.shard().writable()) {
-      end(call);
-      call.reply().accept(Response.NotServed.tooFewReplicas(call.shard().id()));
     } else {
       admit(first, call);
     }
@@ -188,11 +185,6 @@ final class Intake {
   }
 
   private void admit(IntakeLine line, Call call) {
-    if (call.shard().tasks().anyLaneIsClosing(call.tasks())) {
-      end(call);
-      call.reply().accept(new Response.NotServed("the lane is being removed"));
-      return;
-    }
     Target target = requireNonNull(targets.get(call.shard()));
     rate.spend(call.cost());
     line.uncommittedCost += call.cost();
@@ -205,10 +197,16 @@ final class Intake {
             admitted -> {
               if (target.uncommitted.remove(call.id()) != null) {
                 endAdmitted(call);
-                call.reply().accept(new Response.Admissions(admitted));
+                call.reply().accept(admitted != null ? new Response.Admissions(admitted) : notTaken(call.shard()));
                 advance();
               }
             });
+  }
+
+  private static Response notTaken(Shard shard) {
+    return shard.writable()
+        ? new Response.NotServed("the lane is being removed")
+        : Response.NotServed.tooFewReplicas(shard.id());
   }
 
   private void endAdmitted(Call call) {

@@ -63,9 +63,21 @@ public final class RpcServer {
     if (call.request() instanceof Request.Submit && !firstDelivery(from, call)) {
       return;
     }
+    Shard shard = dispatcher.shard(call.shard());
+    Runnable reads =
+        shard == null || !shard.writable()
+            ? null
+            : Rehearsals.of(shard, router.view().poolConfig().lanes(), call.request());
+    if (shard == null || reads == null) {
+      answer(shard, from, call);
+    } else {
+      shard.coldReads().before(reads, () -> answer(shard, from, call));
+    }
+  }
+
+  private void answer(@Nullable Shard shard, PeerId from, CallMessage.Call call) {
     Consumer<Response> reply =
         response -> router.send(from, new CallMessage.Answer(call.id(), response));
-    Shard shard = dispatcher.shard(call.shard());
     if (shard == null || !shard.writable()) {
       reply.accept(notServed(call.shard()));
     } else if (!knowsLanes(call)) {
@@ -272,7 +284,7 @@ public final class RpcServer {
           shard.audit(
               audit -> reply.accept(new Response.Audited(audit, dispatcher.silentShards())));
       case Request.UsageBetween usage ->
-          reply.accept(new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())));
+          shard.coldReads().then(() -> new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())), reply);
       case Request.ReadAudit read ->
           shard
               .auditRows()
@@ -287,7 +299,7 @@ public final class RpcServer {
                   read.page(),
                   page -> reply.accept(new Response.SnapshotRead(page)));
       case Request.ListKept list ->
-          onceCommitted.accept(new Response.KeptListed(shard.keptRows().page(list.query())));
+          shard.coldReads().then(() -> new Response.KeptListed(shard.keptRows().page(list.query())), onceCommitted);
       case Request.LoadPage _, Request.SealRestore _ ->
           reply.accept(new Response.Restored(0, 0, Response.Restored.NOT_EMPTY));
       case Request.ReadTallies read ->
@@ -296,16 +308,13 @@ public final class RpcServer {
           onceCommitted.accept(
               new Response.Traces(read.jobs().stream().map(jobs.traces::of).toList()));
       case Request.ListJobs list ->
-          onceCommitted.accept(
-              new Response.JobsListed(jobs.traces.list(list.lane(), list.home(), list.from())));
+          shard.coldReads().then(() -> new Response.JobsListed(jobs.traces.list(list.lane(), list.home(), list.from())), onceCommitted);
       case Request.ReadUnchecked read ->
           onceCommitted.accept(
               JobServer.find(jobs, new Request.FindJobs(0, read.names(), List.of())));
       case Request.ReadDemand _ -> reply.accept(new Response.Demanded(shard.metrics().demand()));
       case Request.PastWaits past ->
-          reply.accept(
-              new Response.WaitedInSteps(
-                  shard.pastWaits(past.grain(), past.firstStep(), past.steps())));
+          shard.coldReads().then(() -> new Response.WaitedInSteps(shard.pastWaits(past.grain(), past.firstStep(), past.steps())), reply);
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));
       case Request.ReadWork(int most) ->

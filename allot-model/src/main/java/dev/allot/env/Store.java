@@ -1,5 +1,6 @@
 package dev.allot.env;
 
+import java.util.function.Function;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -22,6 +23,15 @@ public interface Store {
    * calls back. If the store fails, it never does.
    */
   void fetch(List<byte[]> keys, Consumer<List<Row>> onFound);
+
+  /** The same rows as {@link #get} or {@link #scan} would find, or null if that needs the disk. */
+  @Nullable List<Row> peek(Read read);
+
+  /**
+   * Brings what these reads need into memory, where it stays for a while. If the store fails, it
+   * never calls back.
+   */
+  void warm(List<Read> reads, Runnable then);
 
   /** The rows with {@code from <= key < to} as they are now, whatever is written later. */
   Snapshot snapshot(byte[] from, byte[] to);
@@ -99,6 +109,31 @@ public interface Store {
           inner.close();
         }
       };
+    }
+  }
+
+  /** A scan, or if {@code to} is null, a look for one row. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Read(byte[] from, byte @Nullable [] to, int maxRows, int maxBytes) {
+    /** See {@link Store#scan}. */
+    public interface Scan {
+      List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
+    }
+
+    public static Read of(byte[] key) {
+      return new Read(key, null, 1, 1);
+    }
+
+    public Read withKeys(UnaryOperator<byte[]> mapped) {
+      return new Read(mapped.apply(from), to == null ? null : mapped.apply(to), maxRows, maxBytes);
+    }
+
+    public List<Row> with(Function<byte[], byte @Nullable []> get, Scan scan) {
+      if (to != null) {
+        return scan.scan(from, to, maxRows, maxBytes);
+      }
+      byte[] value = get.apply(from);
+      return value == null ? List.of() : List.of(new Row(from, value));
     }
   }
 

@@ -28,6 +28,12 @@ public interface ShardLog {
   /** See {@link dev.allot.env.Store#scan}. Keys are under 1 KiB and never start with 0xff. */
   List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
 
+  /** See {@link dev.allot.env.Store#peek}. */
+  @Nullable List<Store.Row> peek(Store.Read read);
+
+  /** See {@link dev.allot.env.Store#warm}. It does not call back once the log has closed. */
+  void warm(List<Store.Read> reads, Runnable then);
+
   /** See {@link dev.allot.env.Store#fetch}. It does not call back once the log has closed. */
   void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound);
 

@@ -1,5 +1,6 @@
 package dev.allot.shard;
 
+import dev.allot.shard.store.ColdReads;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -381,7 +382,11 @@ public final class Shard {
     batch.use();
   }
 
-  public ShardFeed feed() {
+  public ColdReads coldReads() {
+ return batch.cold;
+}
+
+ public ShardFeed feed() {
     return feed;
   }
 
@@ -466,9 +471,12 @@ public final class Shard {
   }
 
   private void flush() {
-    if (!batch.used() || batch.lost()) {
-      return;
+    if (batch.used() && !batch.lost()) {
+      batch.cold.whole(this::append);
     }
+  }
+
+  private void append() {
     List<Task> finished = results.seal();
     jobs.seal();
     parking.seal();

@@ -1,5 +1,7 @@
 package dev.allot.shard;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Context;
@@ -291,6 +293,28 @@ public final class ShardJobs {
 
   public long ageMs() {
     return state.ageMs;
+  }
+
+  /** For a rehearsal: the rows that most work on these jobs reads. */
+  public void readRowsOf(Collection<JobRef> jobs) {
+    List<byte[]> keys = new ArrayList<>();
+    List<JobRef> own = new ArrayList<>();
+    for (JobRef job : jobs) {
+      if (job.livesIn(state.lanes)) {
+        if (job.id() > 0) {
+          keys.add(RowKeys.shelf(job.lane(), job.job(), job.id()));
+          keys.add(RowKeys.control(job));
+        }
+        if (job.homeIn(state.lanes) == state.shard) {
+          own.add(job);
+        }
+      }
+    }
+    batch.cold.forEach(
+        List.<Runnable>of(
+            () -> batch.cold.forEach(keys, batch::read),
+            () -> batch.cold.forEach(own, home.records::readRowsOf)),
+        Runnable::run);
   }
 
   public List<JobTally> talliesOf(List<JobRef> jobs) {

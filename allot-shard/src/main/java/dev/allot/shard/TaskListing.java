@@ -101,17 +101,13 @@ public final class TaskListing {
       int limit,
       Function<TaskRef, Explanation.Cause> causeOf,
       Consumer<ListedPart> reply) {
-    Step step = new Step(query, limit, causeOf);
-    if (from.stage() == Bookmark.Stage.FINISHED) {
-      Bookmark next = step.finished(from, results.committedUpTo());
-      reply.accept(new ListedPart(state.shard, step.found, next));
-      return;
-    }
-    flush.run();
-    Bookmark next = query.key() != null ? step.byKey(from) : step.all(from);
-    ListedPart part = new ListedPart(state.shard, step.found, next);
+    batch.cold.then(
+        () -> new Step(query, limit, causeOf).take(from), part -> answer(from, part, reply));
+  }
+
+  private void answer(Bookmark from, ListedPart part, Consumer<ListedPart> reply) {
     // A disk that has failed reads as empty.
-    if (batch.allCommitted() && batch.writable()) {
+    if (from.stage() == Bookmark.Stage.FINISHED || (batch.allCommitted() && batch.writable())) {
       reply.accept(part);
     } else {
       batch.afterCommit(() -> reply.accept(part));
@@ -135,6 +131,14 @@ public final class TaskListing {
       this.limit = limit;
       this.causeOf = causeOf;
       subtree = requireNonNullElse(query.lane(), "");
+    }
+
+    ListedPart take(Bookmark from) {
+      if (from.stage() == Bookmark.Stage.FINISHED) {
+        return new ListedPart(state.shard, found, finished(from, results.committedUpTo()));
+      }
+      flush.run();
+      return new ListedPart(state.shard, found, query.key() != null ? byKey(from) : all(from));
     }
 
     Bookmark byKey(Bookmark from) {

@@ -1,5 +1,8 @@
 package dev.allot.shard;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -68,7 +71,12 @@ public final class Tasks {
 
   private final Results results;
   private final Loop loop;
+  /** By lane, the calls that wait for the disk, or behind one that does. */
+  private final ListMultimap<Integer, Arrival> unread = ArrayListMultimap.create();
+
   private long committedUnderLaneVersion = -1;
+
+  private record Arrival(List<NewTask> tasks, Consumer<@Nullable List<Admitted>> reply) {}
 
   Tasks(
       ShardState state,
@@ -105,19 +113,64 @@ public final class Tasks {
     return state.resultsInTerm;
   }
 
-  /** Puts the tasks in the open batch, whether or not the {@link #window} has room. */
-  public void submit(List<NewTask> tasks, int cost, Consumer<List<Admitted>> reply) {
+  /**
+   * Takes the tasks, whether or not the {@link #window} has room. Answers null if it has stored none,
+   * as the shard is not writable or one of their lanes is about to be removed.
+   */
+  public void submit(List<NewTask> tasks, int cost, Consumer<@Nullable List<Admitted>> reply) {
     batch.guarded(
         () -> {
           long beganMicros = loop.nowMicros();
           boolean light = window.begin(cost);
-          List<Admitted> answers = admit(NewTask.unpack(tasks));
-          batch.afterCommit(
-              () -> {
+          Consumer<@Nullable List<Admitted>> end =
+              answers -> {
                 window.end(cost, light, (loop.nowMicros() - beganMicros) / 1e3);
                 reply.accept(answers);
-              });
+              };
+          int lane = tasks.getFirst().lane();
+          unread.put(lane, new Arrival(tasks, end));
+          if (unread.get(lane).size() == 1) {
+            admitNext(lane);
+          }
         });
+  }
+
+  private void admitNext(int lane) {
+    Arrival next = unread.get(lane).getFirst();
+    List<LaneKey> keys =
+        Lists.transform(next.tasks, task -> new LaneKey(task.lane(), requireNonNull(task.spec().key())));
+    List<JobRef> named =
+        next.tasks.stream().map(task -> task.jobIn(state.lanes)).filter(Objects::nonNull).distinct().toList();
+    batch.cold.before(
+        () -> readRowsOf(keys, named),
+        () -> {
+          unread.get(lane).removeFirst();
+          if (unread.containsKey(lane)) {
+            loop.inBulk(this, () -> batch.guarded(() -> admitNext(lane)));
+          }
+          if (batch.writable() && !anyLaneIsClosing(next.tasks)) {
+            List<Admitted> answers = admit(NewTask.unpack(next.tasks));
+            batch.afterCommit(() -> next.reply.accept(answers));
+          } else {
+            next.reply.accept(null);
+          }
+        });
+  }
+
+  /** For a rehearsal. */
+  public void readRowsOf(List<LaneKey> keys, List<JobRef> named) {
+    batch.cold.forEach(keys, key -> batch.read(RowKeys.key(key.lane(), key.key())));
+    jobs.readRowsOf(named);
+  }
+
+  /** For a rehearsal. */
+  public void readRowsOf(TaskRef ref) {
+    byte[] row = batch.read(RowKeys.task(ref));
+    if (row != null && state.cache.parts.read(ref, row) == null) {
+      batch.read(RowKeys.results(Codec.PLAIN.decode(row, TaskRow.class).resultBlock()));
+    } else if (row != null) {
+      state.queueOf(ref);
+    }
   }
 
   /** Tasks that the job's record has not counted, or has lost count of, show damage. */
@@ -280,7 +333,7 @@ public final class Tasks {
   }
 
   /** Whether one of the tasks' lanes is about to be removed, as it was found to be empty. */
-  public boolean anyLaneIsClosing(List<NewTask> tasks) {
+  private boolean anyLaneIsClosing(List<NewTask> tasks) {
     return state.closings.any() && tasks.stream().anyMatch(task -> state.closings.has(task.lane()));
   }
 

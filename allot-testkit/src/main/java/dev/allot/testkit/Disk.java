@@ -29,6 +29,8 @@ public final class Disk {
   private static final double SLOW_SYNC_CHANCE = 0.01;
   private static final long MAX_SLOW_SYNC_MICROS = 4000;
 
+  public final RowCache cache = new RowCache();
+
   private final SplittableRandom random;
   final Consumer<List<Mutation>> onDurable;
 
@@ -57,6 +59,13 @@ public final class Disk {
   Disk(SplittableRandom random, Consumer<List<Mutation>> onDurable) {
     this.onDurable = onDurable;
     this.random = random;
+  }
+
+  /** Makes every row one that must be read from the disk. */
+  public void dropCache() {
+    if (rows != null) {
+      cache.drop(rows.scan(new byte[0], new byte[] {-1, -1}, Integer.MAX_VALUE, Integer.MAX_VALUE));
+    }
   }
 
   public void wipe() {

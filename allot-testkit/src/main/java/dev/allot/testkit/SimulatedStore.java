@@ -32,18 +32,22 @@ final class SimulatedStore implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return open().get(key);
+    byte[] value = open().get(key);
+    disk.cache.await(value == null ? List.of() : List.of(new Row(key, value)));
+    return value;
   }
 
   @Override
   public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-    return open().scan(from, to, maxRows, maxBytes);
+    List<Row> rows = open().scan(from, to, maxRows, maxBytes);
+    disk.cache.await(rows);
+    return rows;
   }
 
   @Override
   public Snapshot snapshot(byte[] from, byte[] to) {
     return new CopiedRows(
-        scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE),
+        open().scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE),
         answer ->
             loop.afterMicros(
                 FETCH_MICROS,
@@ -55,10 +59,28 @@ final class SimulatedStore implements Store {
   }
 
   @Override
+public @Nullable List<Row> peek(Read read) {
+List<Row> rows = read.with(open()::get, open()::scan);
+    return disk.cache.misses(read, rows) ? null : rows;
+}
+
+@Override
+public void warm(List<Read> reads, Runnable then) {
+loop.afterMicros(
+        disk.cache.readMicros(),
+        () -> {
+          if (failure() == null) {
+            reads.forEach(read -> disk.cache.warm(read, read.with(open()::get, open()::scan)));
+            then.run();
+          }
+        });
+}
+
+@Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     List<Row> found = new ArrayList<>();
     for (byte[] key : keys) {
-      byte[] value = get(key);
+      byte[] value = open().get(key);
       if (value != null) {
         found.add(new Row(key, value));
       }
@@ -75,6 +97,7 @@ final class SimulatedStore implements Store {
     // An observer may have crashed the process in the middle of this turn.
     if (loop.alive()) {
       rows.write(mutations);
+ disk.cache.written(mutations);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.gateway.job;
 
+import dev.allot.gateway.call.SharedReads;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -54,6 +55,10 @@ public final class JobCalls {
   /** In jobs. A page asks its shards all at once, so few are made together. */
   private final FairGate listings = new FairGate(8 * JobQuery.MAX_LIMIT);
 
+  private final SharedReads<PageAsked, JobPage> pages = new SharedReads<>();
+
+  private record PageAsked(JobQuery query, @Nullable String after) {}
+
   public JobCalls(Loop loop, Router router, RpcClient rpc, FreshViews fresh, AuditStamps stamps) {
     this.stamps = stamps;
     this.loop = loop;
@@ -72,6 +77,10 @@ public final class JobCalls {
 
   public void page(JobQuery query, @Nullable String after, Reply<JobPage> reply) {
     TaskRules.checkName("after", after);
+    pages.ask(new PageAsked(query, after), reply, shared -> readPage(query, after, shared));
+  }
+
+  private void readPage(JobQuery query, @Nullable String after, Reply<JobPage> reply) {
     String lane = requireNonNullElse(query.lane(), "");
     fresh.withLatestLeaves(
         lane,

@@ -618,6 +618,8 @@ public final class RequestJobs {
     }
     TaskSpec spec =
         !(member.meanings.isEmpty() && member.sources.isEmpty()) ? resolved(member) : member.spec;
+    Long lackedItem = opened == null ? null : opened.lackedItem();
+    boolean lacked = lackedItem != null && lackedItem.equals(spec.itemInOrder());
     return new NewTask(
         member.lane.id(),
         origin,
@@ -632,7 +634,7 @@ public final class RequestJobs {
             ? member.sources.values().stream().distinct().map(this::refOf).toList()
             : null,
         opened != null && opened.job().id() == JobRef.UNNUMBERED ? Long.valueOf(opened.id()) : null,
-        member.met.isEmpty() ? null : List.copyOf(member.met), null, opened == null ? null : opened.lacksItem(), null);
+        member.met.isEmpty() ? null : List.copyOf(member.met), null, lacked ? true : null, null);
   }
 
   private TaskSpec resolved(Member member) {

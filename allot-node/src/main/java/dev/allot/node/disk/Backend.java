@@ -112,6 +112,15 @@ final class Backend {
     return read(rows -> rows.scan(from, to, maxRows, maxBytes, newer, null));
   }
 
+  @Nullable List<Store.Row> peek(Store.Read read) {
+    if (read.to() == null && behind.latest(read.from()) != null) {
+      return read.with(this::get, this::scan);
+    }
+    Overlay newer = read.to() == null ? null : behind.within(read.from(), read.to());
+    return this.<@Nullable List<Store.Row>>read(
+        rows -> newer == null ? rows.peek(read.from()) : rows.peek(read, newer));
+  }
+
   /**
    * Call it from the thread that writes. The database may have some of the newer writes already.
    */

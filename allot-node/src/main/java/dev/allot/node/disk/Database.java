@@ -1,5 +1,7 @@
 package dev.allot.node.disk;
 
+import org.rocksdb.ReadTier;
+import org.rocksdb.Holder;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -132,6 +134,27 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Null if it would have to read a file. */
+  @Nullable List<Store.Row> peek(byte[] key) {
+    var cached = new Holder<byte[]>();
+    if (!db.keyMayExist(key, cached)) {
+      return List.of();
+    }
+    return cached.getValue() == null ? null : List.of(new Store.Row(key, cached.getValue()));
+  }
+
+  /** The same for a scan. */
+  @Nullable List<Store.Row> peek(Store.Read scan, Overlay newer) {
+    try (var options = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER)) {
+      return scan(scan, newer, options);
+    } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return null;
+      }
+      throw failure(e);
+    }
+  }
+
   Snapshot takeSnapshot() {
     Snapshot snapshot = db.getSnapshot();
     snapshots.add(snapshot);
@@ -154,13 +177,20 @@ final class Database implements AutoCloseable {
   /** It takes out of {@code newer} the writes that it has passed. */
   List<Store.Row> scan(
       byte[] from, byte[] to, int maxRows, int maxBytes, Overlay newer, @Nullable Snapshot asOf) {
+    try (var options = new ReadOptions().setSnapshot(asOf)) {
+      return scan(new Store.Read(from, to, maxRows, maxBytes), newer, options);
+    } catch (RocksDBException e) {
+      throw failure(e);
+    }
+  }
+
+  private List<Store.Row> scan(Store.Read scan, Overlay newer, ReadOptions options) throws RocksDBException {
     List<Store.Row> rows = new ArrayList<>();
-    try (var end = new Slice(to);
-        var bounds = new ReadOptions().setIterateUpperBound(end).setSnapshot(asOf);
-        RocksIterator cursor = db.newIterator(bounds)) {
+    try (var end = new Slice(requireNonNull(scan.to()));
+        RocksIterator cursor = db.newIterator(options.setIterateUpperBound(end))) {
       long bytes = 0;
-      cursor.seek(from);
-      while (rows.size() < maxRows) {
+      cursor.seek(scan.from());
+      while (rows.size() < scan.maxRows()) {
         byte[] stored = keyAt(cursor, newer);
         Mutation written = newer.takeUpTo(stored);
         byte[] key = written == null ? stored : written.key();
@@ -171,7 +201,7 @@ final class Database implements AutoCloseable {
         if (value != null) {
           rows.add(new Store.Row(key, value));
           bytes += key.length + value.length;
-          if (rows.size() == maxRows || bytes >= maxBytes) {
+          if (rows.size() == scan.maxRows() || bytes >= scan.maxBytes()) {
             break; // One step more could cross a long run of deleted rows for nothing.
           }
         }
@@ -180,10 +210,8 @@ final class Database implements AutoCloseable {
         }
       }
       cursor.status();
-    } catch (RocksDBException e) {
-      throw failure(e);
-    }
-    return rows;
+}
+ return rows;
   }
 
   /** Moves the cursor past the ranges that newer writes delete. Null at the end. */

@@ -16,11 +16,17 @@ import org.jspecify.annotations.Nullable;
 /** One opening of the store, with the syncs and reads that are on their way to it. */
 final class Session {
   private static final long TEND_EVERY_MS = 250;
+  private static final int FEW_READS = 8;
 
   private final Backend backend;
   private final NettyLoop loop;
   private final Executor syncer;
   private final Executor fetcher = Threads.onDemand("fetch", 4);
+  private final Executor warmer = Threads.onDemand("warm", 4);
+
+  /** So that a single task waits behind no large request. */
+  private final Executor quickWarmer = Threads.onDemand("warm-few", 8);
+
   private final Log log;
   private final Consumer<DiskException> onFailure;
   private final Runnable onRoomChanged;
@@ -115,7 +121,20 @@ final class Session {
     }
   }
 
-  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+  @Nullable List<Store.Row> peek(Store.Read read) {
+return backend.peek(read);
+}
+
+void warm(List<Store.Read> reads, Runnable then) {
+Runnable work =
+        () -> {
+          reads.forEach(read -> read.with(backend::get, backend::scan));
+          tellLoop(then);
+        };
+    (reads.size() <= FEW_READS ? quickWarmer : warmer).execute(() -> inBackground(work));
+}
+
+void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     fetcher.execute(
         () ->
             inBackground(

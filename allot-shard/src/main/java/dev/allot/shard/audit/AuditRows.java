@@ -168,6 +168,10 @@ public final class AuditRows {
 
   /** Reads a bounded number of rows from that stamp on, and answers once they are committed. */
   public void read(AuditFilter filter, AuditStamp from, Consumer<Part> reply) {
+    batch.cold.then(() -> read(filter, from), part -> batch.afterCommit(() -> reply.accept(part)));
+  }
+
+  private Part read(AuditFilter filter, AuditStamp from) {
     List<Head> streams =
         heads()
             .filter(head -> head.lastMs() >= from.atMs() && from.atMs() < filter.untilMs())
@@ -195,8 +199,7 @@ public final class AuditRows {
         horizons.add(records.getLast().stamp());
       }
     }
-    Part part = new Part(found, horizons.stream().min(AuditStamp.ORDER).orElse(null));
-    batch.afterCommit(() -> reply.accept(part));
+    return new Part(found, horizons.stream().min(AuditStamp.ORDER).orElse(null));
   }
 
   private Stream<Head> heads() {

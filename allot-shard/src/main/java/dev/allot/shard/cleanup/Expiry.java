@@ -97,7 +97,7 @@ public final class Expiry {
   private void stepAfter(long restMs) {
     if (!stepping && !scheduled && state.ageMs >= restUntilAgeMs && anyDue()) {
       scheduled = true;
-      loop.afterMs(restMs, () -> loop.inBulk("expiry", () -> batch.guarded(this::step)));
+      loop.afterMs(restMs, () -> loop.inBulk("expiry", () -> batch.cold.then(this::oldestBlocks, this::step)));
     }
   }
 
@@ -123,7 +123,15 @@ public final class Expiry {
     return creditBytes > 0;
   }
 
-  private void step() {
+  private List<Store.Row> oldestBlocks() {
+    return batch.scan(
+        RowKeys.results(state.firstBlock),
+        RowKeys.results(state.nextBlock),
+        STEP_ROWS,
+        (int) Math.min(STEP_BYTES, pace.stepBytes()));
+  }
+
+  private void step(List<Store.Row> oldest) {
     scheduled = false;
     // A deletion takes room before it gives any back, and the reserve is for cancels.
     if (!anyDue() || batch.withheld() || !batch.room().atLeast(Room.SHORT)) {
@@ -135,12 +143,7 @@ public final class Expiry {
     List<Store.Row> blocks = new ArrayList<>();
     List<byte[]> keys = new ArrayList<>();
     Map<JobRef, List<KeptResults.Success>> successes = new LinkedHashMap<>();
-    for (Store.Row row :
-        batch.scan(
-            RowKeys.results(state.firstBlock),
-            RowKeys.results(state.nextBlock),
-            STEP_ROWS,
-            (int) Math.min(STEP_BYTES, pace.stepBytes()))) {
+    for (Store.Row row : oldest) {
       ResultBlock block = Codec.PLAIN.decode(row.value(), ResultBlock.class);
       oldestAgeMs = block.ageMs();
       if (!expired(block.ageMs())) {

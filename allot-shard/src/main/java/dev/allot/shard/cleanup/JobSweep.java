@@ -67,6 +67,10 @@ final class JobSweep {
   }
 
   private void step(long leastRestMs, long longestRestMs) {
+    if (!countsRead
+        && !batch.cold.inMemory(() -> batch.cold.forEach(page(), row -> batch.read(row.key())))) {
+      return;
+    }
     countsRead = countsRead || (!readPage() && !oldRows.sweepSomeLists());
     if (countsRead && !kept.sweepSome()) {
       countsRead = false;
@@ -79,8 +83,7 @@ final class JobSweep {
 
   /** Returns whether there were any rows left. */
   private boolean readPage() {
-    List<Store.Row> rows =
-        batch.scan(from, RowKeys.afterQueuesOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
+    List<Store.Row> rows = page();
     for (Store.Row row : rows) {
       from = RowKeys.justAfter(row.key());
       QueueRow counts = Codec.PLAIN.decode(row.value(), QueueRow.class);
@@ -95,6 +98,10 @@ final class JobSweep {
       }
     }
     return !rows.isEmpty();
+  }
+
+  private List<Store.Row> page() {
+    return batch.scan(from, RowKeys.afterQueuesOf(Integer.MAX_VALUE), STEP_ROWS, STEP_BYTES);
   }
 
   private static byte[] firstQueue() {

@@ -1,5 +1,6 @@
 package dev.allot.shard.model;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -14,6 +15,22 @@ import org.jspecify.annotations.Nullable;
 /** What shards tell each other of jobs, through {@code JobMail}. Each may come twice, or late. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Letter {
+  /** The job whose rows its receiver will read, if those may be old. */
+  static Stream<JobRef> jobs(Letter letter) {
+    return switch (letter) {
+      case Report report -> Stream.of(report.job);
+      case FindTasks question -> Stream.of(question.job);
+      case Forget forget -> Stream.of(forget.job);
+      case MayDrop question -> Stream.of(question.job);
+      case Follow follow -> Stream.of(follow.on.ref());
+      case Unfollow unfollow -> Stream.of(unfollow.job);
+      case Notify notify -> Stream.of(notify.job);
+      case News news -> Stream.of(news.job);
+      case Control control -> Stream.of(control.job);
+      case Census census -> Stream.of(census.job);
+      default -> Stream.empty();
+    };
+  }
   /**
    * To the job's home: a task has failed, or the sender's tasks have all finished or expired.
    *

@@ -1,5 +1,6 @@
 package dev.allot.shard.queue;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -179,6 +180,11 @@ public final class LaneQueues {
 
   public @Nullable TaskQueue longestIdle() {
     return idle.isEmpty() ? null : idle.getFirst();
+  }
+
+  /** The longest idle come first. */
+  public Iterable<TaskQueue> idle() {
+    return idle;
   }
 
   /** The caller then calls {@link #update}. */

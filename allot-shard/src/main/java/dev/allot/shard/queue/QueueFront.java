@@ -140,6 +140,9 @@ final class QueueFront {
         loadRow(RowKeys.numberOf(rows.get(i).key()), batch.latest(rows.get(i)));
       }
       cachedUpTo = rows.isEmpty() ? appendedUpTo : cachedUpTo;
+      if (cachedUpTo < appendedUpTo) {
+        batch.cold.readAhead(List.of(new Store.Read(rowOf(cachedUpTo), rowOf(appendedUpTo), maxRows, maxBytes)));
+      }
     }
     head = cached.isEmpty() ? cachedUpTo : cached.getFirst().ref().index();
   }

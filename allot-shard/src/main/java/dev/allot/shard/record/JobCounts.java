@@ -1,5 +1,7 @@
 package dev.allot.shard.record;
 
+import static java.util.Objects.requireNonNull;
+import dev.allot.shard.store.RowKeys;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
@@ -80,9 +82,21 @@ public final class JobCounts {
   /** Counts one job of these lanes, or if that is null, a page of their jobs from a name on. */
   public void count(
       List<Integer> lanes, @Nullable String job, String from, Consumer<Counted> reply) {
-    unfinished.add(new Count(lanes, job, from, reply));
-    if (unfinished.size() == 1) {
-      scheduleStep();
+    batch.cold.before(
+        () -> batch.cold.forEach(job == null ? List.of() : lanes, lane -> readRowsOf(lane, requireNonNull(job), lanes.size())),
+        () -> {
+          unfinished.add(new Count(lanes, job, from, reply));
+          if (unfinished.size() == 1) {
+            scheduleStep();
+          }
+        });
+  }
+
+  /** One turn could not look into very many lanes. */
+  private void readRowsOf(int lane, String job, int lanes) {
+    if (lanes * RECORDS_PER_LANE <= RECORDS_PER_PAGE) {
+      jobs.of(List.of(lane), job).nextPage();
+      batch.read(RowKeys.jobRecord(lane, job));
     }
   }
 
@@ -102,7 +116,15 @@ public final class JobCounts {
             count.answer();
           }
         };
-    loop.inBulk(asker, () -> batch.guarded(step));
+    Runnable reads = () -> batch.cold.forEach(listed.subList(first, end), this::readRowsOf);
+    loop.inBulk(asker, () -> batch.cold.before(reads, step));
+  }
+
+  private void readRowsOf(JobRef job) {
+    batch.read(RowKeys.shelf(job.lane(), job.job(), job.id()));
+    if (job.livesIn(state.lanes) && job.homeIn(state.lanes) == state.shard) {
+      batch.read(RowKeys.jobRecord(job.lane(), job.job()));
+    }
   }
 
   private void scheduleStep() {

@@ -35,7 +35,8 @@ public final class JobHome {
   public final Followers followers;
 
   private final ShardState state;
-  private final JobMail mail;
+  private final ShardBatch batch;
+ private final JobMail mail;
   private final GapChecks checks;
   private final Pace.Sweep paced;
 
@@ -54,7 +55,8 @@ public final class JobHome {
       Loop loop) {
     paced = pace.sweep();
     this.state = state;
-    this.mail = mail;
+    this.batch = batch;
+ this.mail = mail;
     records = new RecordStore(state, batch, mail, notices, shardCount, flush, loop);
     waits = new WaitGraph(batch, records);
     checks = new GapChecks(state, batch, records, mail, loop);
@@ -202,6 +204,9 @@ public final class JobHome {
   }
 
   private void sweepOn() {
+    if (!batch.cold.inMemory(() -> batch.cold.forEach(page(sweepFrom), row -> batch.read(row.key())))) {
+      return;
+    }
     sweptAtAgeMs = state.ageMs;
     sweepFrom =
         visit(
@@ -220,11 +225,7 @@ public final class JobHome {
   }
 
   private byte @Nullable [] visit(byte @Nullable [] from, Consumer<JobRecord> action) {
-    List<Store.Row> rows =
-        records.scan(
-            requireNonNullElse(from, RowKeys.jobRecord(0, "")),
-            RowKeys.jobRecord(Integer.MAX_VALUE, ""),
-            RECORDS_PER_STEP);
+    List<Store.Row> rows = page(from);
     for (Store.Row row : rows) {
       // An earlier one may have changed it, as its rerun.
       JobRecord record = records.find(Codec.PLAIN.decode(row.value(), RecordRow.class).ref());
@@ -233,6 +234,13 @@ public final class JobHome {
       }
     }
     return rows.size() < RECORDS_PER_STEP ? null : RowKeys.justAfter(rows.getLast().key());
+  }
+
+  private List<Store.Row> page(byte @Nullable [] from) {
+    return records.scan(
+        requireNonNullElse(from, RowKeys.jobRecord(0, "")),
+        RowKeys.jobRecord(Integer.MAX_VALUE, ""),
+        RECORDS_PER_STEP);
   }
 
   /** Its reruns may have stayed only for its sake. */

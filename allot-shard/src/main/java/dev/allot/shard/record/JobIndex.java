@@ -140,7 +140,7 @@ public final class JobIndex {
     forEachRow(stored, (key, _) -> batch.delete(key));
   }
 
-  private static void forEachRow(@Nullable JobRecord job, BiConsumer<byte[], Entry> action) {
+  static void forEachRow(@Nullable JobRecord job, BiConsumer<byte[], Entry> action) {
     if (job != null && job.createdAtMs != null) {
       Entry entry = new Entry(new Place(job.createdAtMs, job.id), job.ref);
       action.accept(keyOf(ALL_LANES, Section.of(job), entry.place()), entry);
@@ -186,7 +186,11 @@ public final class JobIndex {
 
   /** The caller must know that this was the owner when the listing was asked for. */
   public void list(Query query, Consumer<Part> reply) {
-    Part part = whole ? read(query) : new Part(state.shard, null, null);
+    batch.cold.then(
+        () -> whole ? read(query) : new Part(state.shard, null, null), part -> answer(part, reply));
+  }
+
+  private void answer(Part part, Consumer<Part> reply) {
     // A disk that has failed reads as empty.
     if (batch.allCommitted() && batch.writable()) {
       reply.accept(part);

@@ -1,5 +1,6 @@
 package dev.allot.shard.record;
 
+import java.util.Objects;
 import dev.allot.shard.job.StoredItems;
 import static java.util.Objects.requireNonNullElse;
 
@@ -375,10 +376,14 @@ public final class JobRecord {
         List.copyOf(Maps.filterValues(tallies, tally -> tally.unfinished() > 0).keySet()));
   }
 
-  /** Whether a request has ended, or is overdue, without an item that later ones wait for. */
-  boolean lacksItem() {
+  /** The lowest item that a request has ended without, or is overdue with; null if none. */
+  @Nullable Long lackedItem() {
     return gaps.values().stream()
-        .anyMatch(gap -> gap.firstItem() != null && gap.stage() != RecordRow.Stage.UNDER_WAY);
+        .filter(gap -> gap.stage() != RecordRow.Stage.UNDER_WAY)
+        .map(RecordRow.Gap::firstItem)
+        .filter(Objects::nonNull)
+        .min(Long::compare)
+        .orElse(null);
   }
 
   /** How many tasks it is known to lack. */

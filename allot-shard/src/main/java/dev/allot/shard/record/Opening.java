@@ -60,7 +60,7 @@ public record Opening(
    * @param refusal why the job takes no new task; a resend may still get its id
    * @param images those that all the job's tasks must have
    * @param closed true if the refusal is for its seal, so that the request was not entered
-   * @param lacksItem true if its items wait for one that an earlier request did not store
+   * @param lackedItem the lowest that an earlier request did not store, for which later ones wait
    */
   public record Answer(
       JobRef job,
@@ -72,7 +72,7 @@ public record Opening(
       JobControl control,
       @Since(6) @Nullable Map<String, String> images,
       @Since(7) @Nullable Boolean closed,
- @Since(7) @Nullable Boolean lacksItem) {
+ @Since(7) @Nullable Long lackedItem) {
 
  Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
       this(job, mayCloseCycle, parts, refusal, null);
@@ -97,7 +97,7 @@ public record Opening(
           parts,
           refusal,
           job.control,
-          job.imagesOrNull(), closed, job.lacksItem() ? true : null);
+          job.imagesOrNull(), closed, job.lackedItem());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.shard.record;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -136,6 +137,16 @@ public final class RecordStore {
   public @Nullable JobRecord named(JobRef name) {
     RecordRow row = rowNamed(name);
     return row == null ? null : new JobRecord(row);
+  }
+
+  /** For a rehearsal: its record, and the rows that a change of that rewrites. */
+  public void readRowsOf(JobRef name) {
+    JobRecord record = named(name);
+    if (record != null) {
+      List<byte[]> keys = new ArrayList<>(List.of(RowKeys.jobId(record.id)));
+      JobIndex.forEachRow(record, (key, _) -> keys.add(key));
+      batch.cold.forEach(keys, batch::read);
+    }
   }
 
   /** Null if the job has no record, though a later one may have its name. */

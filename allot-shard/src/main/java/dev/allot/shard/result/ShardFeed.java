@@ -38,22 +38,36 @@ public final class ShardFeed {
    * latest, so it can tell neither where they end nor that a position is wrong.
    */
   public void read(FeedPosition at, FeedQuery query, Consumer<@Nullable FeedPart> reply) {
-    if (!query.confirm()) {
-      FeedPart part = readNow(at, query);
-      if (part == null || part.status() != Status.DIVERGED) {
-        reply.accept(part);
-        return;
-      }
+    if (query.confirm()) {
+      confirmAndRead(at, query, reply);
+      return;
     }
+    readNow(
+        at,
+        query,
+        part -> {
+          if (part != null && part.status() == Status.DIVERGED) {
+            confirmAndRead(at, query, reply);
+          } else {
+            reply.accept(part);
+          }
+        });
+  }
+
+  private void confirmAndRead(FeedPosition at, FeedQuery query, Consumer<@Nullable FeedPart> reply) {
     if (batch.writable()) {
-      batch.afterCommit(() -> reply.accept(readNow(at, query)));
+      batch.afterCommit(() -> readNow(at, query, reply));
     } else {
       reply.accept(null);
     }
   }
 
-  private @Nullable FeedPart readNow(FeedPosition at, FeedQuery query) {
-    return batch.withheld() ? null : batch.unlessLost(() -> read(at, query));
+  private void readNow(FeedPosition at, FeedQuery query, Consumer<@Nullable FeedPart> reply) {
+    if (batch.lost()) {
+      reply.accept(null);
+    } else {
+      batch.cold.<@Nullable FeedPart>then(() -> batch.withheld() ? null : read(at, query), reply);
+    }
   }
 
   private FeedPart read(FeedPosition at, FeedQuery query) {

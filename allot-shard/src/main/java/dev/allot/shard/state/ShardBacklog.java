@@ -1,5 +1,7 @@
 package dev.allot.shard.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -114,21 +116,19 @@ public final class ShardBacklog {
   public void shelveIdleQueues(long retentionMs) {
     // Counts expire only from the shelf.
     long idleMs = Math.min(SHELVE_AFTER_MS, retentionMs / 2);
-    int left = MAX_SHELVED_PER_TICK;
+    List<TaskQueue> due = new ArrayList<>();
     for (LanePart lanePart : state.laneParts.values()) {
-      while (left > 0 && shelveOne(lanePart.waiting(), idleMs)) {
-        left--;
+      for (TaskQueue queue : lanePart.waiting().idle()) {
+        if (due.size() == MAX_SHELVED_PER_TICK || state.ageMs - queue.usedAtMs < idleMs) {
+          break;
+        }
+        due.add(queue);
       }
     }
-  }
-
-  private boolean shelveOne(LaneQueues queues, long idleMs) {
-    TaskQueue queue = queues.longestIdle();
-    if (queue == null || state.ageMs - queue.usedAtMs < idleMs) {
-      return false;
+    if (!due.isEmpty() && batch.cold.inMemory(
+        () -> batch.cold.forEach(due, queue -> batch.read(JobRows.shelfOf(queue.key()))))) {
+      due.forEach(jobs::shelve);
     }
-    jobs.shelve(queue);
-    return true;
   }
 
   private static Submission.Status statusOfRepeat(KeyRow known, long digest, NewTask task) {
@@ -166,7 +166,7 @@ public final class ShardBacklog {
   /** A lane that is full of tasks that wait for a job, or an item, must still take that. */
   private boolean mustMakeRoom(NewTask task, String job) {
     LaneQueues queues = state.lanePart(task.lane()).waiting();
-    if (task.lacked() != null && queues.ofJob(job).stream().allMatch(own -> own.waiting() == 0)) {
+    if (task.lacked() != null && queues.ofJob(job).stream().allMatch(own -> own.waiting() == 0 || (own.limit != null && own.limit.lacksItem))) {
       return true;
     }
     return task.waitsAreOver()

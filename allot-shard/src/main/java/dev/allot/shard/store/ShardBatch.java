@@ -31,6 +31,8 @@ public final class ShardBatch {
    */
   private static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
 
+  public final ColdReads cold;
+
   private final ShardLog log;
   private final Runnable onDue;
   private final Map<ByteBuffer, Change> latest = new HashMap<>();
@@ -51,6 +53,7 @@ public final class ShardBatch {
   public ShardBatch(ShardLog log, Runnable onDue) {
     this.log = log;
     this.onDue = onDue;
+ cold = new ColdReads(log, this::guarded);
   }
 
   public <T> @Nullable T get(byte[] key, Class<T> type) {
@@ -79,7 +82,9 @@ public final class ShardBatch {
    */
   public void guarded(Runnable action) {
     try {
-      if (!lost) {
+      if (!lost && cold.rehearsing()) {
+        cold.whole(() -> guarded(action));
+      } else if (!lost) {
         action.run();
       }
     } catch (RuntimeException e) {
@@ -89,12 +94,9 @@ public final class ShardBatch {
 
   /** As {@link #guarded}, for a read. Null if the disk has failed. */
   public <T> @Nullable T unlessLost(Supplier<@Nullable T> read) {
-    try {
-      return lost ? null : read.get();
-    } catch (RuntimeException e) {
-      stop(e);
-      return null;
-    }
+    List<@Nullable T> found = new ArrayList<>(1);
+    guarded(() -> found.add(read.get()));
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   private void stop(RuntimeException cause) {
@@ -142,7 +144,7 @@ public final class ShardBatch {
 
   /** Sees only what has been appended. */
   public List<Store.Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
-    return log.scan(from, to, maxRows, maxBytes);
+    return cold.read(new Store.Read(from, to, maxRows, maxBytes));
   }
 
   /** What a row that a scan found holds after the open batch. */
@@ -200,7 +202,8 @@ public final class ShardBatch {
   }
 
   private void write(List<Change> writes, Runnable onCommitted) {
-    log.append(writes, onCommitted);
+    cold.forget();
+ log.append(writes, onCommitted);
   }
 
   /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
@@ -268,12 +271,14 @@ public final class ShardBatch {
   }
 
   public byte @Nullable [] read(byte[] key) {
-    Change pending = latest.get(ByteBuffer.wrap(key));
-    return pending == null ? log.get(key) : pending.after();
+    ByteBuffer row = ByteBuffer.wrap(key);
+ Change pending = latest.get(row);
+ return pending == null ? cold.get(row) : pending.after();
   }
 
   public void add(Change change) {
-    changes.add(change);
+    checkState(!cold.rehearsing(), "a rehearsal writes");
+ changes.add(change);
     bytes += change.bytes();
     latest.put(ByteBuffer.wrap(change.key()), change);
     use();

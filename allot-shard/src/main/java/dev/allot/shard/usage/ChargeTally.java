@@ -76,9 +76,18 @@ public final class ChargeTally {
 
   /** Sums must be stored before the results that they came from expire. */
   public void tick(long retentionMs) {
-    if (state.ageMs - unstoredSinceAgeMs >= Math.min(STORE_AFTER_MS, retentionMs / 2)) {
-      store();
+    if (state.ageMs - unstoredSinceAgeMs >= Math.min(STORE_AFTER_MS, retentionMs / 2) && !unstored.isEmpty()) {
+      batch.cold.before(
+          () -> {
+            batch.cold.forEach(unstored.keySet(), place -> batch.read(keyOf(place)));
+            batch.read(RowKeys.chargesMark());
+          },
+          this::store);
     }
+  }
+
+  private byte[] keyOf(LaneDay place) {
+    return RowKeys.charges(place.day(), state.lanes.get(place.lane()).serial());
   }
 
   /** What the rows leave out, of the days from one up to another. */
@@ -104,7 +113,7 @@ public final class ChargeTally {
     unstored.forEach(
         (place, sums) -> {
           LaneCharges none = LaneCharges.none(state.lanes, place.lane());
-          byte[] key = RowKeys.charges(place.day(), none.serial());
+          byte[] key = keyOf(place);
           batch.put(
               key,
               requireNonNullElse(batch.get(key, LaneCharges.class), none)

@@ -1,5 +1,6 @@
 package dev.allot.shard.usage;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.codec.Codec;
@@ -38,7 +39,8 @@ public final class UsageHistory {
   private UsageSample lastSample;
   private long lastSampleWallMs;
   private long changedAtWallMs;
-  private boolean openPeriodStored;
+  private byte @Nullable [] openRow;
+ private boolean openPeriodStored;
   private long nextExpiryAgeMs;
 
   public UsageHistory(ShardState state, ShardBatch batch, long wallMs) {
@@ -46,7 +48,8 @@ public final class UsageHistory {
     this.batch = batch;
     lostRuns = new LostRuns(state, batch);
     openedAtWallMs = wallMs;
-    UsageSample open = batch.get(RowKeys.openUsage(), UsageSample.class);
+    openRow = batch.read(RowKeys.openUsage());
+ UsageSample open = openRow == null ? null : Codec.PLAIN.decode(openRow, UsageSample.class);
     if (open == null) {
       // Before data format 4, a shard may have been served and closed before its first sample.
       boolean neverSampled = state.ageMs < LEAST_KEEP_MS && rowsBetween(0, wallMs, 1).isEmpty();
@@ -119,8 +122,7 @@ public final class UsageHistory {
   }
 
   private void storeOpenPeriod() {
-    batch.put(
-        RowKeys.openUsage(), new UsageSample(lastSample.lanes(), state.ageMs, lastSampleWallMs));
+    openRow = batch.replace(RowKeys.openUsage(), openRow, new UsageSample(lastSample.lanes(), state.ageMs, lastSampleWallMs));
     openPeriodStored = true;
   }
 

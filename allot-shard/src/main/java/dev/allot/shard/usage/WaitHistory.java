@@ -26,6 +26,14 @@ public final class WaitHistory {
   }
 
   public void store(long wallMs) {
+    if (state.laneParts.values().stream().anyMatch(part -> part.waits.hasUnstored())) {
+      batch.cold.before(
+          () -> batch.cold.forEach(List.of(WaitGrain.values()), grain -> batch.read(keyOf(grain, grain.stepAt(wallMs)))),
+          () -> storeNow(wallMs));
+    }
+  }
+
+  private void storeNow(long wallMs) {
     List<StepWaits.OfLane> unstored = unstored();
     if (unstored.isEmpty()) {
       return;

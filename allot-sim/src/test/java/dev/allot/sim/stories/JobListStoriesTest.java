@@ -1,5 +1,9 @@
 package dev.allot.sim.stories;
 
+import dev.allot.rpc.Request;
+import dev.allot.rpc.CallMessage;
+import dev.allot.api.Reply;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
@@ -42,6 +46,27 @@ class JobListStoriesTest {
           .allMatch(job -> job.job().startsWith(prefix) && job.succeeded() == 1);
     }
     assertThat(names(JobQuery.ALL.inLane("b").withLimit(7))).hasSize(60).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void thoseWhoAskForOnePageShareAReadThatBeginsAfterTheyAsked() {
+    send("a", "old", 10, 1);
+    AtomicInteger calls = new AtomicInteger();
+    stage.world.network().lose(sent -> sent.body() instanceof CallMessage.Call call && call.request() instanceof Request.ReadJobIndex && calls.incrementAndGet() < 0);
+    stage.jobPages();
+    int ofOnePage = calls.getAndSet(0);
+
+    List<JobPage> pages = new ArrayList<>();
+    stage.<JobPage>call(
+        (api, reply) -> {
+          for (int client = 0; client < 1_000; client++) {
+            api.jobPage(JobQuery.ALL, null, Reply.of(pages::add, reply::fail));
+          }
+          api.jobPage(JobQuery.ALL, null, reply);
+        });
+
+    assertThat(pages).hasSize(1_000).allMatch(page -> page.jobs().size() == 10);
+    assertThat(calls).hasPositiveValue().hasValue(2 * ofOnePage);
   }
 
   @Test

@@ -1,0 +1,180 @@
+package dev.allot.shard.store;
+
+import dev.allot.env.Store;
+import dev.allot.replication.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the loop from waiting for the disk. Reads are first rehearsed on what the store has in
+ * memory. One that misses ends the rehearsal, which is repeated once other threads have read its rows.
+ * Outside a rehearsal, a read waits. See journal/cold-reads.md.
+ */
+public final class ColdReads {
+  /** The store may forget rows as fast as it reads them, so the try after this one waits. */
+  private static final int MOST_REHEARSALS = 24;
+
+  /** Beyond this a read waits, which slows the peer to the pace of its disk. */
+  private static final int MOST_WAITING = 2_000;
+
+  private static final class Miss extends RuntimeException {
+    Miss() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final ShardLog log;
+  private final Consumer<Runnable> guard;
+
+  /** What the last rehearsal found, so that the work which follows it need not read that again. */
+  private Map<ByteBuffer, List<Store.Row>> found = new HashMap<>();
+
+  /** Null outside a rehearsal. */
+  private @Nullable List<Store.Read> missed;
+
+  private int waiting;
+
+  ColdReads(ShardLog log, Consumer<Runnable> guard) {
+    this.log = log;
+    this.guard = guard;
+  }
+
+  /**
+   * Gives {@code then} what {@code reads} has found: at once if that needs no disk, and else in a
+   * later turn. {@code reads} may be cut short and repeated, so it must change nothing.
+   */
+  public <T extends @Nullable Object> void then(Supplier<T> reads, Consumer<T> then) {
+    attempt(reads, then, MOST_REHEARSALS);
+  }
+
+  /** The same, for work that changes something, and then repeats those reads itself. */
+  public void before(Runnable reads, Runnable work) {
+    then(
+        () -> {
+          reads.run();
+          return true;
+        },
+        _ -> work.run());
+  }
+
+  /** For a chore that comes again anyway. If it answers false, it has begun to read the rows. */
+  public boolean inMemory(Runnable reads) {
+    List<Store.Read> misses = rehearse(reads);
+    forget();
+    readAhead(misses);
+    return misses.isEmpty();
+  }
+
+  /** Has rows read that will soon be needed. */
+  public void readAhead(List<Store.Read> reads) {
+    if (!reads.isEmpty() && waiting < MOST_WAITING) {
+      warm(reads, () -> {});
+    }
+  }
+
+  /** Goes on after an item has missed, so that one trip to the disk serves them all. */
+  public <T> void forEach(Iterable<T> items, Consumer<T> reads) {
+    Miss last = null;
+    for (T item : items) {
+      try {
+        reads.accept(item);
+      } catch (Miss miss) {
+        last = miss;
+      }
+    }
+    if (last != null) {
+      throw last;
+    }
+  }
+
+  /** Runs work that must not be cut short, even within a rehearsal. */
+  public void whole(Runnable work) {
+    List<Store.Read> outer = missed;
+    missed = null;
+    try {
+      work.run();
+    } finally {
+      missed = outer;
+    }
+  }
+
+  private <T extends @Nullable Object> void attempt(Supplier<T> reads, Consumer<T> then, int tries) {
+    guard.accept(
+        () -> {
+          List<T> result = new ArrayList<>(1);
+          List<Store.Read> misses = List.of();
+          if (tries > 0 && waiting < MOST_WAITING) {
+            misses = rehearse(() -> result.add(reads.get()));
+          } else {
+            result.add(reads.get());
+          }
+          if (misses.isEmpty()) {
+            then.accept(result.getFirst());
+          } else {
+            warm(misses, () -> attempt(reads, then, tries - 1));
+          }
+          forget();
+        });
+  }
+
+  private List<Store.Read> rehearse(Runnable reads) {
+    List<Store.Read> misses = new ArrayList<>();
+    missed = misses;
+    try {
+      reads.run();
+    } catch (Miss _) {
+      // It is among the misses.
+    } finally {
+      missed = null;
+    }
+    return misses;
+  }
+
+  private void warm(List<Store.Read> reads, Runnable then) {
+    waiting++;
+    log.warm(
+        reads,
+        () -> {
+          waiting--;
+          then.run();
+        });
+  }
+
+  boolean rehearsing() {
+    return missed != null;
+  }
+
+  /** Call it whenever the log is written. */
+  void forget() {
+    found = found.isEmpty() ? found : new HashMap<>();
+  }
+
+  byte @Nullable [] get(ByteBuffer key) {
+    List<Store.Row> rows = found.isEmpty() ? null : found.get(key);
+    if (rows == null && missed == null) {
+      return log.get(key.array());
+    } else if (rows == null) {
+      rows = read(Store.Read.of(key.array()));
+      found.put(key, rows);
+    }
+    return rows.isEmpty() ? null : rows.getFirst().value();
+  }
+
+  List<Store.Row> read(Store.Read read) {
+    if (missed == null) {
+      return read.with(log::get, log::scan);
+    }
+    List<Store.Row> rows = log.peek(read);
+    if (rows == null) {
+      missed.add(read);
+      throw new Miss();
+    }
+    return rows;
+  }
+}
