@@ -15,7 +15,13 @@ from blackbox.oldpool import rows
 from blackbox.oldpool.bench import Bench
 from blackbox.starts.plain import Site
 
-ROWS = {"results": rows.results, "jobs": rows.jobs, "array": rows.array, "limited": rows.limited, "expiry": rows.expiry}
+ROWS = {
+    "results": rows.results,
+    "jobs": rows.jobs,
+    "array": rows.array,
+    "limited": rows.limited,
+    "expiry": rows.expiry,
+}
 USUAL = [
     "jobs=1000000",
     "array=10000",

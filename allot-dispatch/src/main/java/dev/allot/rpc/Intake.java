@@ -197,7 +197,11 @@ final class Intake {
             admitted -> {
               if (target.uncommitted.remove(call.id()) != null) {
                 endAdmitted(call);
-                call.reply().accept(admitted != null ? new Response.Admissions(admitted) : notTaken(call.shard()));
+                call.reply()
+                    .accept(
+                        admitted != null
+                            ? new Response.Admissions(admitted)
+                            : notTaken(call.shard()));
                 advance();
               }
             });

@@ -284,7 +284,11 @@ public final class RpcServer {
           shard.audit(
               audit -> reply.accept(new Response.Audited(audit, dispatcher.silentShards())));
       case Request.UsageBetween usage ->
-          shard.coldReads().then(() -> new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())), reply);
+          shard
+              .coldReads()
+              .then(
+                  () -> new Response.Used(usage.firstStep(), shard.usageBetween(usage.wallMs())),
+                  reply);
       case Request.ReadAudit read ->
           shard
               .auditRows()
@@ -299,7 +303,11 @@ public final class RpcServer {
                   read.page(),
                   page -> reply.accept(new Response.SnapshotRead(page)));
       case Request.ListKept list ->
-          shard.coldReads().then(() -> new Response.KeptListed(shard.keptRows().page(list.query())), onceCommitted);
+          shard
+              .coldReads()
+              .then(
+                  () -> new Response.KeptListed(shard.keptRows().page(list.query())),
+                  onceCommitted);
       case Request.LoadPage _, Request.SealRestore _ ->
           reply.accept(new Response.Restored(0, 0, Response.Restored.NOT_EMPTY));
       case Request.ReadTallies read ->
@@ -308,13 +316,25 @@ public final class RpcServer {
           onceCommitted.accept(
               new Response.Traces(read.jobs().stream().map(jobs.traces::of).toList()));
       case Request.ListJobs list ->
-          shard.coldReads().then(() -> new Response.JobsListed(jobs.traces.list(list.lane(), list.home(), list.from())), onceCommitted);
+          shard
+              .coldReads()
+              .then(
+                  () ->
+                      new Response.JobsListed(
+                          jobs.traces.list(list.lane(), list.home(), list.from())),
+                  onceCommitted);
       case Request.ReadUnchecked read ->
           onceCommitted.accept(
               JobServer.find(jobs, new Request.FindJobs(0, read.names(), List.of())));
       case Request.ReadDemand _ -> reply.accept(new Response.Demanded(shard.metrics().demand()));
       case Request.PastWaits past ->
-          shard.coldReads().then(() -> new Response.WaitedInSteps(shard.pastWaits(past.grain(), past.firstStep(), past.steps())), reply);
+          shard
+              .coldReads()
+              .then(
+                  () ->
+                      new Response.WaitedInSteps(
+                          shard.pastWaits(past.grain(), past.firstStep(), past.steps())),
+                  reply);
       case Request.RecentWaits _ ->
           reply.accept(new Response.Waited(shard.metrics().recentWaits()));
       case Request.ReadWork(int most) ->

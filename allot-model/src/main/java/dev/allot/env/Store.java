@@ -1,8 +1,8 @@
 package dev.allot.env;
 
-import java.util.function.Function;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

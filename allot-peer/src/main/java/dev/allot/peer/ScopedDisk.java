@@ -32,16 +32,16 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer on
   }
 
   @Override
-public @Nullable List<Row> peek(Read read) {
-return store.peek(read);
-}
+  public @Nullable List<Row> peek(Read read) {
+    return store.peek(read);
+  }
 
-@Override
-public void warm(List<Read> reads, Runnable then) {
-store.warm(reads, scope.guard(then));
-}
+  @Override
+  public void warm(List<Read> reads, Runnable then) {
+    store.warm(reads, scope.guard(then));
+  }
 
-@Override
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     store.fetch(keys, rows -> scope.guard(() -> onFound.accept(rows)).run());
   }

@@ -1,6 +1,5 @@
 package dev.allot.shard;
 
-import dev.allot.shard.store.ColdReads;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
@@ -37,6 +36,7 @@ import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardBacklog;
 import dev.allot.shard.state.ShardLedgers;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.ColdReads;
 import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.usage.ChargeHistory;
@@ -383,10 +383,10 @@ public final class Shard {
   }
 
   public ColdReads coldReads() {
- return batch.cold;
-}
+    return batch.cold;
+  }
 
- public ShardFeed feed() {
+  public ShardFeed feed() {
     return feed;
   }
 

@@ -1,7 +1,5 @@
 package dev.allot.shard;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Context;
@@ -45,6 +43,8 @@ import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.shard.upgrade.OldRows;
 import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,11 +1,11 @@
 package dev.allot.shard;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Explanation;
 import dev.allot.api.Submission;
@@ -71,6 +71,7 @@ public final class Tasks {
 
   private final Results results;
   private final Loop loop;
+
   /** By lane, the calls that wait for the disk, or behind one that does. */
   private final ListMultimap<Integer, Arrival> unread = ArrayListMultimap.create();
 
@@ -114,8 +115,8 @@ public final class Tasks {
   }
 
   /**
-   * Takes the tasks, whether or not the {@link #window} has room. Answers null if it has stored none,
-   * as the shard is not writable or one of their lanes is about to be removed.
+   * Takes the tasks, whether or not the {@link #window} has room. Answers null if it has stored
+   * none, as the shard is not writable or one of their lanes is about to be removed.
    */
   public void submit(List<NewTask> tasks, int cost, Consumer<@Nullable List<Admitted>> reply) {
     batch.guarded(
@@ -138,9 +139,14 @@ public final class Tasks {
   private void admitNext(int lane) {
     Arrival next = unread.get(lane).getFirst();
     List<LaneKey> keys =
-        Lists.transform(next.tasks, task -> new LaneKey(task.lane(), requireNonNull(task.spec().key())));
+        Lists.transform(
+            next.tasks, task -> new LaneKey(task.lane(), requireNonNull(task.spec().key())));
     List<JobRef> named =
-        next.tasks.stream().map(task -> task.jobIn(state.lanes)).filter(Objects::nonNull).distinct().toList();
+        next.tasks.stream()
+            .map(task -> task.jobIn(state.lanes))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
     batch.cold.before(
         () -> readRowsOf(keys, named),
         () -> {
@@ -434,7 +440,8 @@ public final class Tasks {
           "Job %s starts its items in order, and lacks the next. Send that again, or go on without it by `allot job close`."
               .formatted(queue.key().job()));
     }
-    return new Explanation( Explanation.Cause.JOB_LIMIT,
+    return new Explanation(
+        Explanation.Cause.JOB_LIMIT,
         (queue.maxRunning() == 1
                 ? "Job %s runs at most %d task at once, and it is the turn of another."
                 : "Job %s runs at most %d tasks at once, and it is the turn of others.")

@@ -69,16 +69,16 @@ public final class MemoryLog implements ShardLog {
   }
 
   @Override
-public @Nullable List<Store.Row> peek(Store.Read read) {
-return read.with(this::get, this::scan);
-}
+  public @Nullable List<Store.Row> peek(Store.Read read) {
+    return read.with(this::get, this::scan);
+  }
 
-@Override
-public void warm(List<Store.Read> reads, Runnable then) {
-then.run();
-}
+  @Override
+  public void warm(List<Store.Read> reads, Runnable then) {
+    then.run();
+  }
 
-@Override
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     throw new UnsupportedOperationException();
   }

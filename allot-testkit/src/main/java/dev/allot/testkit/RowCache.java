@@ -1,28 +1,27 @@
 package dev.allot.testkit;
 
-import java.util.stream.Collectors;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a store's rows are in memory. All are, until a test says otherwise. */
 public final class RowCache {
   private static final double MISS_CHANCE = 0.3;
- private static final int MOST_WARMED = 500;
+  private static final int MOST_WARMED = 500;
   private static final long QUICKEST_MICROS = 200;
   private static final long SLOWEST_MICROS = 10_000;
- private static final int FRAMES_OF_THE_STORE = 4;
- private static final int FRAMES_SHOWN = 9;
+  private static final int FRAMES_OF_THE_STORE = 4;
+  private static final int FRAMES_SHOWN = 9;
 
   private final Set<byte[]> cold = new TreeSet<>(Arrays::compareUnsigned);
   private final Set<byte[]> warmed = new TreeSet<>(Arrays::compareUnsigned);
- private final Set<String> waits = new TreeSet<>();
+  private final Set<String> waits = new TreeSet<>();
   private @Nullable SplittableRandom random;
 
   /** From now on any read may miss, and then takes up to 10 ms. */

@@ -59,14 +59,14 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-public @Nullable List<Row> peek(Read read) {
-List<Row> rows = read.with(open()::get, open()::scan);
+  public @Nullable List<Row> peek(Read read) {
+    List<Row> rows = read.with(open()::get, open()::scan);
     return disk.cache.misses(read, rows) ? null : rows;
-}
+  }
 
-@Override
-public void warm(List<Read> reads, Runnable then) {
-loop.afterMicros(
+  @Override
+  public void warm(List<Read> reads, Runnable then) {
+    loop.afterMicros(
         disk.cache.readMicros(),
         () -> {
           if (failure() == null) {
@@ -74,9 +74,9 @@ loop.afterMicros(
             then.run();
           }
         });
-}
+  }
 
-@Override
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     List<Row> found = new ArrayList<>();
     for (byte[] key : keys) {
@@ -97,7 +97,7 @@ loop.afterMicros(
     // An observer may have crashed the process in the middle of this turn.
     if (loop.alive()) {
       rows.write(mutations);
- disk.cache.written(mutations);
+      disk.cache.written(mutations);
     }
   }
 

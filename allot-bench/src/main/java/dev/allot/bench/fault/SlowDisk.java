@@ -96,16 +96,16 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
     }
 
     @Override
-public @Nullable List<Row> peek(Read read) {
-return real.peek(read);
-}
+    public @Nullable List<Row> peek(Read read) {
+      return real.peek(read);
+    }
 
-@Override
-public void warm(List<Read> reads, Runnable then) {
-real.warm(reads, then);
-}
+    @Override
+    public void warm(List<Read> reads, Runnable then) {
+      real.warm(reads, then);
+    }
 
-@Override
+    @Override
     public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
       real.fetch(keys, onFound);
     }

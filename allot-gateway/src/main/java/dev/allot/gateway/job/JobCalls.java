@@ -1,6 +1,5 @@
 package dev.allot.gateway.job;
 
-import dev.allot.gateway.call.SharedReads;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -16,6 +15,7 @@ import dev.allot.env.Loop;
 import dev.allot.gateway.call.FairGate;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.gateway.call.Gather;
+import dev.allot.gateway.call.SharedReads;
 import dev.allot.gateway.lane.AuditStamps;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;

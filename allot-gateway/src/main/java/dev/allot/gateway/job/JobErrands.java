@@ -1,7 +1,5 @@
 package dev.allot.gateway.job;
 
-import dev.allot.shard.record.JobRecord;
-import dev.allot.shard.job.StoredItems;
 import dev.allot.api.AuditAction;
 import dev.allot.api.AuditQuery;
 import dev.allot.env.Countdown;
@@ -14,7 +12,9 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.shard.job.StoredItems;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobTrace;
 import dev.allot.shard.record.JobTraces;
 import dev.allot.shard.record.RecordRow;
@@ -100,7 +100,9 @@ public final class JobErrands {
             then.accept(
                 found == null
                     ? null
-                    : found.rows().isEmpty() ? unrecorded : new JobRecord(found.rows().getFirst()).items()));
+                    : found.rows().isEmpty()
+                        ? unrecorded
+                        : new JobRecord(found.rows().getFirst()).items()));
   }
 
   private LaneTree lanes() {

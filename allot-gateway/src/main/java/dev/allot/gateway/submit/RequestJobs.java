@@ -634,7 +634,10 @@ public final class RequestJobs {
             ? member.sources.values().stream().distinct().map(this::refOf).toList()
             : null,
         opened != null && opened.job().id() == JobRef.UNNUMBERED ? Long.valueOf(opened.id()) : null,
-        member.met.isEmpty() ? null : List.copyOf(member.met), null, lacked ? true : null, null);
+        member.met.isEmpty() ? null : List.copyOf(member.met),
+        null,
+        lacked ? true : null,
+        null);
   }
 
   private TaskSpec resolved(Member member) {

@@ -126,7 +126,7 @@ public final class Submitter {
     private final Item[] items;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
-    
+
     private final SerialPieces<Piece> serial =
         new SerialPieces<>(
             this::call,
@@ -262,7 +262,7 @@ public final class Submitter {
                 task.key() != null ? task : withMadeUpKey(task, lane, firstOrigin + next),
                 senders.get(next).orElse(null));
         jobs().add(spec, task, array == null ? TaskDigest::of : array::digestOf);
-        
+
         items[next] =
             new Item(
                 next,
@@ -402,7 +402,7 @@ public final class Submitter {
               ? null
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
-      
+
       return array == null ? task.sealedBy(context.sealer()) : array.seal(task, context.sealer());
     }
 

@@ -1,7 +1,5 @@
 package dev.allot.node.disk;
 
-import org.rocksdb.ReadTier;
-import org.rocksdb.Holder;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -22,10 +20,12 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Holder;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -184,7 +184,8 @@ final class Database implements AutoCloseable {
     }
   }
 
-  private List<Store.Row> scan(Store.Read scan, Overlay newer, ReadOptions options) throws RocksDBException {
+  private List<Store.Row> scan(Store.Read scan, Overlay newer, ReadOptions options)
+      throws RocksDBException {
     List<Store.Row> rows = new ArrayList<>();
     try (var end = new Slice(requireNonNull(scan.to()));
         RocksIterator cursor = db.newIterator(options.setIterateUpperBound(end))) {
@@ -210,8 +211,8 @@ final class Database implements AutoCloseable {
         }
       }
       cursor.status();
-}
- return rows;
+    }
+    return rows;
   }
 
   /** Moves the cursor past the ranges that newer writes delete. Null at the end. */

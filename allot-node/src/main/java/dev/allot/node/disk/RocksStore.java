@@ -90,16 +90,16 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-public @Nullable List<Row> peek(Read read) {
-return session().peek(read);
-}
+  public @Nullable List<Row> peek(Read read) {
+    return session().peek(read);
+  }
 
-@Override
-public void warm(List<Read> reads, Runnable then) {
-session().warm(reads, then);
-}
+  @Override
+  public void warm(List<Read> reads, Runnable then) {
+    session().warm(reads, then);
+  }
 
-@Override
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
     session().fetch(keys, onFound);
   }

@@ -122,19 +122,19 @@ final class Session {
   }
 
   @Nullable List<Store.Row> peek(Store.Read read) {
-return backend.peek(read);
-}
+    return backend.peek(read);
+  }
 
-void warm(List<Store.Read> reads, Runnable then) {
-Runnable work =
+  void warm(List<Store.Read> reads, Runnable then) {
+    Runnable work =
         () -> {
           reads.forEach(read -> read.with(backend::get, backend::scan));
           tellLoop(then);
         };
     (reads.size() <= FEW_READS ? quickWarmer : warmer).execute(() -> inBackground(work));
-}
+  }
 
-void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     fetcher.execute(
         () ->
             inBackground(

@@ -1,8 +1,8 @@
 package dev.allot.node.disk;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +91,8 @@ class RocksStoreTest {
   void aPeekNeverReadsAFileAndFindsWhatWasWarmed() throws InterruptedException {
     writeAndSync(IntStream.range(0, 5_000).mapToObj(n -> oldRow("row" + n)).toList());
     turnLogIntoTable();
+    // The first opening also repeats the redo log, into memory.
+    turnLogIntoTable();
     List<Store.Read> reads =
         List.of(Store.Read.of(bytes("row2500")), new Store.Read(bytes("row4000"), END, 3, 1 << 20));
     assertThat(test.call(() -> reads.stream().map(store::peek).toList())).containsOnlyNulls();
@@ -100,7 +102,12 @@ class RocksStoreTest {
     TestLoop.next(warmed);
     writeAndSync(List.of(Mutation.delete(bytes("row4001"))));
 
-    assertThat(test.call(() -> reads.stream().flatMap(read -> requireNonNull(store.peek(read)).stream()).toList()))
+    assertThat(
+            test.call(
+                () ->
+                    reads.stream()
+                        .flatMap(read -> requireNonNull(store.peek(read)).stream())
+                        .toList()))
         .map(row -> new String(row.key(), UTF_8))
         .containsExactly("row2500", "row4000", "row4002", "row4003");
   }

@@ -231,25 +231,26 @@ public final class OwnedLog implements ShardLog {
   }
 
   @Override
-public @Nullable List<Store.Row> peek(Store.Read read) {
-try {
+  public @Nullable List<Store.Row> peek(Store.Read read) {
+    try {
       List<Store.Row> rows = live() ? disk.peek(read.withKeys(local.keys()::stored)) : List.of();
       return rows == null ? null : StoreKeys.plain(rows);
     } catch (DiskException e) {
       disk.fault(e);
       return List.of();
     }
-}
+  }
 
-@Override
-public void warm(List<Store.Read> reads, Runnable then) {
-if (live()) {
-      List<Store.Read> stored = reads.stream().map(read -> read.withKeys(local.keys()::stored)).toList();
+  @Override
+  public void warm(List<Store.Read> reads, Runnable then) {
+    if (live()) {
+      List<Store.Read> stored =
+          reads.stream().map(read -> read.withKeys(local.keys()::stored)).toList();
       disk.guard(() -> disk.warm(stored, () -> confine(then)));
     }
-}
+  }
 
-@Override
+  @Override
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     if (live()) {
       List<byte[]> stored = keys.stream().map(local.keys()::stored).toList();

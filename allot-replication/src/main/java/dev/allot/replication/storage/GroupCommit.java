@@ -72,14 +72,14 @@ public final class GroupCommit {
   }
 
   public @Nullable List<Store.Row> peek(Store.Read read) {
-return readable().peek(read);
-}
+    return readable().peek(read);
+  }
 
-public void warm(List<Store.Read> reads, Runnable then) {
-readable().warm(reads, () -> guard(then));
-}
+  public void warm(List<Store.Read> reads, Runnable then) {
+    readable().warm(reads, () -> guard(then));
+  }
 
-public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+  public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     readable().fetch(keys, rows -> guard(() -> onFound.accept(rows)));
   }
 

@@ -97,7 +97,9 @@ public final class Expiry {
   private void stepAfter(long restMs) {
     if (!stepping && !scheduled && state.ageMs >= restUntilAgeMs && anyDue()) {
       scheduled = true;
-      loop.afterMs(restMs, () -> loop.inBulk("expiry", () -> batch.cold.then(this::oldestBlocks, this::step)));
+      loop.afterMs(
+          restMs,
+          () -> loop.inBulk("expiry", () -> batch.cold.then(this::oldestBlocks, this::step)));
     }
   }
 

@@ -2,8 +2,6 @@ package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import dev.allot.shard.model.JobPermitReport;
@@ -11,9 +9,7 @@ import dev.allot.shard.model.JobPermitReport.Part;
 import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.JobRef;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +69,8 @@ final class JobOrder {
         keptBack.add(turn.kind());
       } else if (turn.state() == Turn.State.UNLISTED
           || keptBack.contains(turn.kind())
-          || shards.size() >= free.applyAsInt(placed.part) || !stored.covers(job, turn.item())) {
+          || shards.size() >= free.applyAsInt(placed.part)
+          || !stored.covers(job, turn.item())) {
         break;
       } else {
         shards.add(placed.shard);

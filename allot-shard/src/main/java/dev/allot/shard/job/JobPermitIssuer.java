@@ -57,7 +57,8 @@ public final class JobPermitIssuer {
     this.state = state;
     this.batch = batch;
     this.loop = loop;
-    stored = new StoredItems(term, batch, loop, shard -> remind.accept(shard), this::remindNextInOrder);
+    stored =
+        new StoredItems(term, batch, loop, shard -> remind.accept(shard), this::remindNextInOrder);
     order = new JobOrder(stored);
     for (Store.Row row :
         batch.scan(
@@ -96,7 +97,8 @@ public final class JobPermitIssuer {
           part.next() == null
               ? grant(report.shard(), part)
               : Collections.frequency(order.next(part.job(), this::free), report.shard());
-      int answer = granted == 0 && stored.lacksAny(part.job()) ? JobPermitReport.LACKS_ITEM : granted;
+      int answer =
+          granted == 0 && stored.lacksAny(part.job()) ? JobPermitReport.LACKS_ITEM : granted;
       more.add(overdrawn(part) ? JobPermitReport.OVERDRAWN : answer);
       held.add(part.granted(granted));
       if (part.keeps() > had.getOrDefault(part.job(), 0)) {

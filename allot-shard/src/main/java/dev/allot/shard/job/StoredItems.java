@@ -1,11 +1,11 @@
 package dev.allot.shard.job;
 
+import dev.allot.env.Loop;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.env.Loop;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,7 +1,5 @@
 package dev.allot.shard.model;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.allot.api.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,12 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param round the latest of the issuer's rounds of reports that the shard had heard of
  */
 public record JobPermitReport(
-    int shard,
-    long term,
-    long number,
-    List<Part> parts,
-    long era,
-    @Since(7) @Nullable Long round) {
+    int shard, long term, long number, List<Part> parts, long era, @Since(7) @Nullable Long round) {
   /** Answers a part in place of a number of permits: the shards hold more than its limit. */
   public static final int OVERDRAWN = -1;
 

@@ -1,6 +1,5 @@
 package dev.allot.shard.model;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -10,6 +9,7 @@ import dev.allot.view.AuditRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What shards tell each other of jobs, through {@code JobMail}. Each may come twice, or late. */
@@ -31,6 +31,7 @@ public sealed interface Letter {
       default -> Stream.empty();
     };
   }
+
   /**
    * To the job's home: a task has failed, or the sender's tasks have all finished or expired.
    *

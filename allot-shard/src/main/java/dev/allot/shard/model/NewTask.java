@@ -109,11 +109,8 @@ public record NewTask(
     return with(other, openDigest, mark);
   }
 
-  private NewTask with(
-      TaskSpec other,
-      @Nullable Long digest,
-      
-      @Nullable CommonRun mark) {
+  private NewTask with(TaskSpec other, @Nullable Long digest, @Nullable CommonRun mark) {
+
     return new NewTask(
         lane,
         origin,
@@ -128,7 +125,8 @@ public record NewTask(
         importedJobId,
         met,
         digest,
-        lacked, mark);
+        lacked,
+        mark);
   }
 
   /** Null unless it is of a job that has a record. */

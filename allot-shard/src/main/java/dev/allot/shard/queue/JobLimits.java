@@ -1,13 +1,11 @@
 package dev.allot.shard.queue;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.model.NewTask;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
@@ -171,7 +169,6 @@ public final class JobLimits {
   private final class Issuer {
     final int home;
     final Map<JobRef, JobLimit> limits = new LinkedHashMap<>();
-    
 
     List<JobPermitReport.Part> told = List.of();
     @Nullable Long round;
@@ -205,7 +202,7 @@ public final class JobLimits {
           parts.add(part);
         }
       }
-      
+
       boolean news = !parts.equals(told) || !Objects.equals(round, toldRound);
       if (failed || !(news || mustRepeat)) {
         busy = false;

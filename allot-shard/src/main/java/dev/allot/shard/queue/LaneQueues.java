@@ -1,6 +1,5 @@
 package dev.allot.shard.queue;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;

@@ -141,7 +141,8 @@ final class QueueFront {
       }
       cachedUpTo = rows.isEmpty() ? appendedUpTo : cachedUpTo;
       if (cachedUpTo < appendedUpTo) {
-        batch.cold.readAhead(List.of(new Store.Read(rowOf(cachedUpTo), rowOf(appendedUpTo), maxRows, maxBytes)));
+        batch.cold.readAhead(
+            List.of(new Store.Read(rowOf(cachedUpTo), rowOf(appendedUpTo), maxRows, maxBytes)));
       }
     }
     head = cached.isEmpty() ? cachedUpTo : cached.getFirst().ref().index();

@@ -1,7 +1,7 @@
 package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.shard.store.RowKeys;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
@@ -15,6 +15,7 @@ import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.state.JobRows;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,7 +84,10 @@ public final class JobCounts {
   public void count(
       List<Integer> lanes, @Nullable String job, String from, Consumer<Counted> reply) {
     batch.cold.before(
-        () -> batch.cold.forEach(job == null ? List.of() : lanes, lane -> readRowsOf(lane, requireNonNull(job), lanes.size())),
+        () ->
+            batch.cold.forEach(
+                job == null ? List.of() : lanes,
+                lane -> readRowsOf(lane, requireNonNull(job), lanes.size())),
         () -> {
           unfinished.add(new Count(lanes, job, from, reply));
           if (unfinished.size() == 1) {

@@ -36,7 +36,7 @@ public final class JobHome {
 
   private final ShardState state;
   private final ShardBatch batch;
- private final JobMail mail;
+  private final JobMail mail;
   private final GapChecks checks;
   private final Pace.Sweep paced;
 
@@ -56,7 +56,7 @@ public final class JobHome {
     paced = pace.sweep();
     this.state = state;
     this.batch = batch;
- this.mail = mail;
+    this.mail = mail;
     records = new RecordStore(state, batch, mail, notices, shardCount, flush, loop);
     waits = new WaitGraph(batch, records);
     checks = new GapChecks(state, batch, records, mail, loop);
@@ -204,7 +204,8 @@ public final class JobHome {
   }
 
   private void sweepOn() {
-    if (!batch.cold.inMemory(() -> batch.cold.forEach(page(sweepFrom), row -> batch.read(row.key())))) {
+    if (!batch.cold.inMemory(
+        () -> batch.cold.forEach(page(sweepFrom), row -> batch.read(row.key())))) {
       return;
     }
     sweptAtAgeMs = state.ageMs;

@@ -1,7 +1,5 @@
 package dev.allot.shard.record;
 
-import java.util.Objects;
-import dev.allot.shard.job.StoredItems;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -9,6 +7,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Job;
 import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.StoredItems;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
@@ -18,6 +17,7 @@ import dev.allot.spec.WaitKind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -203,7 +203,9 @@ public final class JobRecord {
         imagesOrNull(),
         spareIdsOrNull(),
         sealed ? true : null,
-        subscription, createdAtMs, lastItem);
+        subscription,
+        createdAtMs,
+        lastItem);
   }
 
   public @Nullable Integer spareIdsOrNull() {
@@ -347,7 +349,8 @@ public final class JobRecord {
         request,
         (_, gap) ->
             gap.stage() == RecordRow.Stage.UNDER_WAY
-                ? new RecordRow.Gap(gap.tasks(), RecordRow.Stage.OVERDUE, gap.size(), gap.firstItem())
+                ? new RecordRow.Gap(
+                    gap.tasks(), RecordRow.Stage.OVERDUE, gap.size(), gap.firstItem())
                 : gap);
   }
 

@@ -72,9 +72,9 @@ public record Opening(
       JobControl control,
       @Since(6) @Nullable Map<String, String> images,
       @Since(7) @Nullable Boolean closed,
- @Since(7) @Nullable Long lackedItem) {
+      @Since(7) @Nullable Long lackedItem) {
 
- Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
+    Answer(JobRecord job, boolean mayCloseCycle, List<String> parts, @Nullable ApiError refusal) {
       this(job, mayCloseCycle, parts, refusal, null);
     }
 
@@ -97,7 +97,9 @@ public record Opening(
           parts,
           refusal,
           job.control,
-          job.imagesOrNull(), closed, job.lackedItem());
+          job.imagesOrNull(),
+          closed,
+          job.lackedItem());
     }
   }
 }

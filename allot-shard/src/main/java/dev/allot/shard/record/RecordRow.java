@@ -47,7 +47,7 @@ public record RecordRow(
     @Since(7) @Nullable Boolean sealed,
     @Since(7) @Nullable Subscription subscription,
     @Since(7) @Nullable Long createdAtMs,
- @Since(7) @Nullable Long lastItem) {
+    @Since(7) @Nullable Long lastItem) {
 
   /**
    * The requests that have named both this job and a sibling. The sibling's record has the same

@@ -54,7 +54,8 @@ public final class ShardFeed {
         });
   }
 
-  private void confirmAndRead(FeedPosition at, FeedQuery query, Consumer<@Nullable FeedPart> reply) {
+  private void confirmAndRead(
+      FeedPosition at, FeedQuery query, Consumer<@Nullable FeedPart> reply) {
     if (batch.writable()) {
       batch.afterCommit(() -> readNow(at, query, reply));
     } else {

@@ -1,7 +1,5 @@
 package dev.allot.shard.state;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -23,6 +21,8 @@ import dev.allot.shard.store.ShardBatch;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,8 +125,9 @@ public final class ShardBacklog {
         due.add(queue);
       }
     }
-    if (!due.isEmpty() && batch.cold.inMemory(
-        () -> batch.cold.forEach(due, queue -> batch.read(JobRows.shelfOf(queue.key()))))) {
+    if (!due.isEmpty()
+        && batch.cold.inMemory(
+            () -> batch.cold.forEach(due, queue -> batch.read(JobRows.shelfOf(queue.key()))))) {
       due.forEach(jobs::shelve);
     }
   }
@@ -166,7 +167,9 @@ public final class ShardBacklog {
   /** A lane that is full of tasks that wait for a job, or an item, must still take that. */
   private boolean mustMakeRoom(NewTask task, String job) {
     LaneQueues queues = state.lanePart(task.lane()).waiting();
-    if (task.lacked() != null && queues.ofJob(job).stream().allMatch(own -> own.waiting() == 0 || (own.limit != null && own.limit.lacksItem))) {
+    if (task.lacked() != null
+        && queues.ofJob(job).stream()
+            .allMatch(own -> own.waiting() == 0 || (own.limit != null && own.limit.lacksItem))) {
       return true;
     }
     return task.waitsAreOver()

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the loop from waiting for the disk. Reads are first rehearsed on what the store has in
- * memory. One that misses ends the rehearsal, which is repeated once other threads have read its rows.
- * Outside a rehearsal, a read waits. See journal/cold-reads.md.
+ * memory. One that misses ends the rehearsal, which is repeated once other threads have read its
+ * rows. Outside a rehearsal, a read waits. See journal/cold-reads.md.
  */
 public final class ColdReads {
   /** The store may forget rows as fast as it reads them, so the try after this one waits. */
@@ -104,7 +104,8 @@ public final class ColdReads {
     }
   }
 
-  private <T extends @Nullable Object> void attempt(Supplier<T> reads, Consumer<T> then, int tries) {
+  private <T extends @Nullable Object> void attempt(
+      Supplier<T> reads, Consumer<T> then, int tries) {
     guard.accept(
         () -> {
           List<T> result = new ArrayList<>(1);
@@ -155,13 +156,13 @@ public final class ColdReads {
     found = found.isEmpty() ? found : new HashMap<>();
   }
 
-  byte @Nullable [] get(ByteBuffer key) {
-    List<Store.Row> rows = found.isEmpty() ? null : found.get(key);
+  byte @Nullable [] get(byte[] key) {
+    List<Store.Row> rows = found.isEmpty() ? null : found.get(ByteBuffer.wrap(key));
     if (rows == null && missed == null) {
-      return log.get(key.array());
+      return log.get(key);
     } else if (rows == null) {
-      rows = read(Store.Read.of(key.array()));
-      found.put(key, rows);
+      rows = read(Store.Read.of(key));
+      found.put(ByteBuffer.wrap(key), rows);
     }
     return rows.isEmpty() ? null : rows.getFirst().value();
   }

@@ -53,7 +53,7 @@ public final class ShardBatch {
   public ShardBatch(ShardLog log, Runnable onDue) {
     this.log = log;
     this.onDue = onDue;
- cold = new ColdReads(log, this::guarded);
+    cold = new ColdReads(log, this::guarded);
   }
 
   public <T> @Nullable T get(byte[] key, Class<T> type) {
@@ -203,7 +203,7 @@ public final class ShardBatch {
 
   private void write(List<Change> writes, Runnable onCommitted) {
     cold.forget();
- log.append(writes, onCommitted);
+    log.append(writes, onCommitted);
   }
 
   /** Runs once all that the shard now knows is on three disks, and it is still the owner. */
@@ -271,14 +271,13 @@ public final class ShardBatch {
   }
 
   public byte @Nullable [] read(byte[] key) {
-    ByteBuffer row = ByteBuffer.wrap(key);
- Change pending = latest.get(row);
- return pending == null ? cold.get(row) : pending.after();
+    Change pending = latest.get(ByteBuffer.wrap(key));
+    return pending == null ? cold.get(key) : pending.after();
   }
 
   public void add(Change change) {
     checkState(!cold.rehearsing(), "a rehearsal writes");
- changes.add(change);
+    changes.add(change);
     bytes += change.bytes();
     latest.put(ByteBuffer.wrap(change.key()), change);
     use();

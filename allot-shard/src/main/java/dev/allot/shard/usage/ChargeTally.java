@@ -76,7 +76,8 @@ public final class ChargeTally {
 
   /** Sums must be stored before the results that they came from expire. */
   public void tick(long retentionMs) {
-    if (state.ageMs - unstoredSinceAgeMs >= Math.min(STORE_AFTER_MS, retentionMs / 2) && !unstored.isEmpty()) {
+    if (state.ageMs - unstoredSinceAgeMs >= Math.min(STORE_AFTER_MS, retentionMs / 2)
+        && !unstored.isEmpty()) {
       batch.cold.before(
           () -> {
             batch.cold.forEach(unstored.keySet(), place -> batch.read(keyOf(place)));

@@ -1,6 +1,5 @@
 package dev.allot.shard.usage;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.codec.Codec;
@@ -13,6 +12,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The samples from which a shard says what its lanes used in the past. A row stands for a period in
@@ -40,7 +40,7 @@ public final class UsageHistory {
   private long lastSampleWallMs;
   private long changedAtWallMs;
   private byte @Nullable [] openRow;
- private boolean openPeriodStored;
+  private boolean openPeriodStored;
   private long nextExpiryAgeMs;
 
   public UsageHistory(ShardState state, ShardBatch batch, long wallMs) {
@@ -49,7 +49,7 @@ public final class UsageHistory {
     lostRuns = new LostRuns(state, batch);
     openedAtWallMs = wallMs;
     openRow = batch.read(RowKeys.openUsage());
- UsageSample open = openRow == null ? null : Codec.PLAIN.decode(openRow, UsageSample.class);
+    UsageSample open = openRow == null ? null : Codec.PLAIN.decode(openRow, UsageSample.class);
     if (open == null) {
       // Before data format 4, a shard may have been served and closed before its first sample.
       boolean neverSampled = state.ageMs < LEAST_KEEP_MS && rowsBetween(0, wallMs, 1).isEmpty();
@@ -122,7 +122,11 @@ public final class UsageHistory {
   }
 
   private void storeOpenPeriod() {
-    openRow = batch.replace(RowKeys.openUsage(), openRow, new UsageSample(lastSample.lanes(), state.ageMs, lastSampleWallMs));
+    openRow =
+        batch.replace(
+            RowKeys.openUsage(),
+            openRow,
+            new UsageSample(lastSample.lanes(), state.ageMs, lastSampleWallMs));
     openPeriodStored = true;
   }
 

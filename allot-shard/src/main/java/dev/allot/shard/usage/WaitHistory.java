@@ -28,7 +28,10 @@ public final class WaitHistory {
   public void store(long wallMs) {
     if (state.laneParts.values().stream().anyMatch(part -> part.waits.hasUnstored())) {
       batch.cold.before(
-          () -> batch.cold.forEach(List.of(WaitGrain.values()), grain -> batch.read(keyOf(grain, grain.stepAt(wallMs)))),
+          () ->
+              batch.cold.forEach(
+                  List.of(WaitGrain.values()),
+                  grain -> batch.read(keyOf(grain, grain.stepAt(wallMs)))),
           () -> storeNow(wallMs));
     }
   }

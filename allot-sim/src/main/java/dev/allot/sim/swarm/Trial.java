@@ -248,7 +248,9 @@ public final class Trial {
       fleet.handOutToken();
     }
     if (seed % 4 == 3) {
-      world.machines().forEach(machine -> machine.disk().cache.missAtRandom(seed + machine.index()));
+      world
+          .machines()
+          .forEach(machine -> machine.disk().cache.missAtRandom(seed + machine.index()));
     }
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "a new pool is not whole");
     FeedSubscriber feed = new FeedSubscriber(pool, null, tasks::fed);

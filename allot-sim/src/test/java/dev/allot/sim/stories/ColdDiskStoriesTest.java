@@ -1,13 +1,13 @@
 package dev.allot.sim.stories;
 
-import dev.allot.api.Submission;
-import dev.allot.api.Lanes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobQuery;
+import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
+import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
@@ -60,7 +60,9 @@ class ColdDiskStoriesTest {
 
     assertThat(job.succeeded()).isEqualTo(3);
     assertThat(stage.<Job>call((api, reply) -> api.job(job.id(), reply))).isEqualTo(job);
-    assertThat(stage.jobPages(JobQuery.ALL.withLimit(50))).flatMap(page -> page.jobs()).hasSize(200);
+    assertThat(stage.jobPages(JobQuery.ALL.withLimit(50)))
+        .flatMap(page -> page.jobs())
+        .hasSize(200);
   }
 
   @Test
@@ -76,7 +78,9 @@ class ColdDiskStoriesTest {
   void oldJobsAreExtendedAndFollowed() {
     stage.submit(List.of(Stage.inJob("a", "j1")));
     String follower =
-        stage.submit(List.of(TaskRequest.builder("a").after(List.of("j2")).sleepMs(1L).build())).getFirst();
+        stage
+            .submit(List.of(TaskRequest.builder("a").after(List.of("j2")).sleepMs(1L).build()))
+            .getFirst();
     stage.world.runForMs(60_000);
 
     assertThat(stage.jobs("j1")).map(Job::succeeded).containsExactly(4L);

@@ -1,14 +1,12 @@
 package dev.allot.sim.stories;
 
-import dev.allot.api.Explanation;
-import dev.allot.lane.Lane;
-import java.util.function.BiFunction;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
@@ -16,6 +14,7 @@ import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
+import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.sim.pool.SimulatedHost;
@@ -24,6 +23,7 @@ import dev.allot.testkit.World;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A limited job starts in the order of its items, though they lie on several shards. */
 class ItemOrderStoriesTest {
@@ -224,7 +223,8 @@ class ItemOrderStoriesTest {
   void aJobSaysThatItLacksAnItemAndGoesOnOnceItIsClosed() {
     SimulatedHost door = loseSubmissionsToOneShard();
     List<Submission> answers =
-        stage.call(door, (api, reply) -> api.submit(TaskBatch.of(array(30, task -> task)), null, reply));
+        stage.call(
+            door, (api, reply) -> api.submit(TaskBatch.of(array(30, task -> task)), null, reply));
     List<Long> stored =
         upTo(30).stream().filter(item -> answers.get(item.intValue() - 1).id() != null).toList();
     stage.world.runForMs(600_000);
@@ -244,7 +244,8 @@ class ItemOrderStoriesTest {
     List<TaskRequest> tasks = array(30, task -> task);
     stage.submit(tasks.subList(0, 20));
     SimulatedHost door = loseSubmissionsToOneShard();
-    stage.<List<Submission>>call(door, (api, reply) -> api.submit(TaskBatch.of(tasks), null, reply));
+    stage.<List<Submission>>call(
+        door, (api, reply) -> api.submit(TaskBatch.of(tasks), null, reply));
     stage.world.network().heal();
     sendUntilStored(door, tasks);
     stage.world.runForMs(5_000);

@@ -1,18 +1,17 @@
 package dev.allot.sim.stories;
 
-import dev.allot.rpc.Request;
-import dev.allot.rpc.CallMessage;
-import dev.allot.api.Reply;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobQuery;
+import dev.allot.api.Reply;
 import dev.allot.codec.Codec;
 import dev.allot.env.Release;
 import dev.allot.env.Room;
 import dev.allot.gateway.PoolApi;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
 import dev.allot.shard.record.JobIndex;
 import dev.allot.testkit.Machine;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +52,14 @@ class JobListStoriesTest {
   void thoseWhoAskForOnePageShareAReadThatBeginsAfterTheyAsked() {
     send("a", "old", 10, 1);
     AtomicInteger calls = new AtomicInteger();
-    stage.world.network().lose(sent -> sent.body() instanceof CallMessage.Call call && call.request() instanceof Request.ReadJobIndex && calls.incrementAndGet() < 0);
+    stage
+        .world
+        .network()
+        .lose(
+            sent ->
+                sent.body() instanceof CallMessage.Call call
+                    && call.request() instanceof Request.ReadJobIndex
+                    && calls.incrementAndGet() < 0);
     stage.jobPages();
     int ofOnePage = calls.getAndSet(0);
 

@@ -1,11 +1,11 @@
 package dev.allot.slurm.common;
 
-import dev.allot.api.Job;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ArrayIndexes;
 import dev.allot.api.Explanation;
+import dev.allot.api.Job;
 import dev.allot.api.Result;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
@@ -200,7 +200,20 @@ public record SlurmJob(
     long endedAtMs = requireNonNullElse(array.finishedAtMs(), submittedAtMs);
     End ending = whole.hasEnded() ? new End(code, 0, endedAtMs, 0, 0, List.of()) : null;
     return new SlurmJob(
-        job, lane, poolName, task, List.of(), whole, "None", user, tags, "", 0, submittedAtMs, null, ending);
+        job,
+        lane,
+        poolName,
+        task,
+        List.of(),
+        whole,
+        "None",
+        user,
+        tags,
+        "",
+        0,
+        submittedAtMs,
+        null,
+        ending);
   }
 
   public boolean inArray() {

@@ -1,9 +1,5 @@
 package dev.allot.slurm.report;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Task;
@@ -19,13 +15,17 @@ import dev.allot.slurm.common.SlurmState;
 import dev.allot.slurm.common.SlurmSyntax;
 import dev.allot.slurm.common.SlurmTag;
 import dev.allot.slurm.common.SlurmTimes;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists jobs in any state, for as long as the pool keeps their results. */
@@ -80,8 +80,7 @@ public final class Sacct implements SlurmProgram {
     String byDefault = options.has("brief") ? BRIEF : options.has("long") ? LONG : USUAL;
     List<String> titles =
         options.has("format") ? options.list("format") : SlurmOptions.split(byDefault);
-    List<ColumnSet.Column<AccountingLine>> columns =
-        known.byTitles(titles);
+    List<ColumnSet.Column<AccountingLine>> columns = known.byTitles(titles);
     var choice = new StepChoice(SlurmJobId.typedIn(options), new SlurmJobs(caller.client()));
     List<SlurmJob> found = SlurmJob.inOrder(find(options, choice));
     List<SlurmJob> jobs = options.has("array") ? found : SlurmJob.foldWaiting(found);
@@ -110,10 +109,11 @@ public final class Sacct implements SlurmProgram {
   }
 
   /**
-   * Slurm gives one element its array's id, by which tools find the array. Here each has an id of its
-   * own, so the array gets a line, with no use to count twice, and the state of the whole job.
+   * Slurm gives one element its array's id, by which tools find the array. Here each has an id of
+   * its own, so the array gets a line, with no use to count twice, and the state of the whole job.
    */
-  private List<SlurmJob> withArraysOwnLines(List<SlurmJob> jobs, SlurmOptions options, StepChoice choice) {
+  private List<SlurmJob> withArraysOwnLines(
+      List<SlurmJob> jobs, SlurmOptions options, StepChoice choice) {
     var pool = new SlurmJobs(caller.client());
     Set<SlurmState> states = statesIn(options);
     return jobs.stream()
@@ -143,7 +143,10 @@ public final class Sacct implements SlurmProgram {
 
   /** Only its worker knows a running job's steps. */
   private @Nullable Task read(SlurmJob job) {
-    boolean asks = job.state().isOnAPeer() && job.startedAtMs() != null && asked.getAndIncrement() < MOST_ASKED;
+    boolean asks =
+        job.state().isOnAPeer()
+            && job.startedAtMs() != null
+            && asked.getAndIncrement() < MOST_ASKED;
     return asks ? caller.client().task(job.task()) : null;
   }
 

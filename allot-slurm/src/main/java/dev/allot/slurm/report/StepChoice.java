@@ -28,7 +28,8 @@ final class StepChoice {
   }
 
   boolean wantsAllOf(long job) {
-    return jobs.isEmpty() || jobs.stream().anyMatch(id -> id.job() == job && id.indexes().isEmpty());
+    return jobs.isEmpty()
+        || jobs.stream().anyMatch(id -> id.job() == job && id.indexes().isEmpty());
   }
 
   boolean namesAStep() {

@@ -1,0 +1,27 @@
+# Reading a cold disk without holding up the loop
+
+## The problem
+
+A shard read its rows on the protocol thread, in about a hundred places. That is quick while they are in RocksDB's cache of 64 MB, or in the kernel's. A day's history is in neither, and then each read of an old job, and each new key whose filter block has left the cache, stops every lane on that peer for as long as the disk takes.
+
+## The choices
+
+| option | verdict |
+| --- | --- |
+| Make every read asynchronous | Only reasoned about. A shard's work is atomic because it runs in one turn, and every handler would have to be proved again. |
+| Always read on other threads first | Only reasoned about. Every start would pay two more changes of thread, also in a small pool. |
+| Take a row that misses for absent, and throw the result away | Only reasoned about. It finds all misses in one pass, but any cache that the code fills on the way would keep the false answer. |
+| **Rehearse on the cache, and stop at a miss** | Built, as `ColdReads`. |
+
+RocksDB can read from its cache alone. A rehearsal runs the reads in that way, and one that misses throws. Other threads read those rows, and the rehearsal is repeated. Work that only reads, such as a list or the feed, is its own rehearsal, so it costs nothing while all is in memory. Work that writes has a list of the rows that it names, and then runs as before. It takes the rows from the rehearsal, so no key is looked up twice.
+
+No answer depends on those lists. A row that one leaves out is read as before, by waiting, and so is everything after 24 misses in a row. Submissions of one lane keep their order.
+
+`ColdDiskStoriesTest` drops the simulated caches, and names every place where the loop then waits. It found three that reading had missed: the rows of charges, of waits and of the open period of usage. A quarter of the swarm's seeds miss at random.
+
+## What still waits
+
+- A new owner reads its shard's journal, and the first page of each queue. Later pages are read ahead.
+- A parked queue that comes back, and the rows of a job's followers and watched items.
+- The small scans for old usage, waits, charges and audit records, each about once a minute.
+- Replication's own reads.
