@@ -8,6 +8,7 @@ import dev.allot.view.PoolConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A shard, with the running counts that its limits and its load report need. */
 final class OwnedShard {
@@ -19,6 +20,7 @@ final class OwnedShard {
   private final Map<Integer, Claimed> claimed = new HashMap<>();
 
   private long lanePartsVersion = -1;
+  private @Nullable LaneTree countedFor;
   private double sureSlots;
 
   /** The slots of the claims under one limit. */
@@ -34,7 +36,10 @@ final class OwnedShard {
 
   /** The root keeps what it takes to start the sure share of every lane here, busy or not. */
   void followLanes(LaneTree tree) {
-    countClaims();
+    if (!tree.equals(countedFor)) {
+      countedFor = tree;
+      countClaims();
+    }
     sureSlots = 0;
     for (Lane lane : tree.all()) {
       if (lane.shards().contains(shard.id())) {

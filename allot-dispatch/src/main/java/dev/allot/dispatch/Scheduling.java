@@ -20,6 +20,7 @@ import dev.allot.shard.queue.LanePart;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
+import dev.allot.view.Roster;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -45,6 +46,8 @@ final class Scheduling {
   private final HeardLanes heard = new HeardLanes();
   private final Map<Integer, Joined> shards = new TreeMap<>();
   private List<PassedOffer> passed = new ArrayList<>();
+  private Roster roster = Roster.EMPTY;
+  private List<PeerId> slowPeers = List.of();
 
   /** What it may use of its peer. */
   record Parts(
@@ -98,9 +101,14 @@ final class Scheduling {
   void follow(View view) {
     Router router = peer.router();
     pool.setPaused(view.poolConfig().awaitsResume());
+    pool.setLinked(view.large() ? router::reachesDirectly : null);
+    // A ring costs milliseconds in a fleet, and a takeover opens shard after shard in one view.
+    boolean same = view.roster().equals(roster) && view.slowPeers().equals(slowPeers);
+    roster = view.roster();
+    slowPeers = view.slowPeers();
     pool.follow(
         view.poolConfig().lanes(),
-        pool.ring().next(view.members(), view.slowPeers()),
+        same ? pool.ring() : pool.ring().next(view.members(), view.slowPeers()),
         router.owners().stream().filter(router::answers).toList(),
         view.level());
     pool.slowWorkers().follow(pool.ring(), peer.context().loop().nowMs());

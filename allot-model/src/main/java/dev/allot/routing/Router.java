@@ -234,6 +234,11 @@ public final class Router {
     return next.equals(self) ? to : next;
   }
 
+  /** Whether an owner's orders to this worker pass no other peer. */
+  public boolean reachesDirectly(PeerId worker) {
+    return busyLinks.has(worker) || nextHop(worker).equals(worker);
+  }
+
   /** Past any home, on a link that may have to be opened first. */
   public void sendDirect(PeerId to, Message message) {
     sendBy(to, to, message);

@@ -45,7 +45,7 @@ public final class SlowWorkers {
 
   /** A worker that joins the ring, or comes back to it, has yet to show its speed. */
   public void follow(Ring next, long nowMs) {
-    for (int place = 0; place < next.size() && ring.size() > 0; place++) {
+    for (int place = 0; place < next.size() && ring.size() > 0 && !next.equals(ring); place++) {
       PeerId worker = next.at(place).id();
       if (ring.placeOf(worker) < 0) {
         newcomers.put(worker, new Sighting(OwnerMessage.Spare.UNPROVEN_MS, nowMs + UNHEARD_MS));

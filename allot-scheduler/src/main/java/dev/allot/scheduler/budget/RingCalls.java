@@ -33,6 +33,9 @@ final class RingCalls {
   /** On fewer peers, shards that do not see each other's calls would fill the same ones. */
   private static final int PACKS_FROM_PEERS = 32;
 
+  /** So far along the ring there are several workers to which an owner has a link. */
+  private static final int REACH_FOR_A_LINK = 64;
+
   private final PoolPicture pool;
   private final Meter meter;
   private final int lane;
@@ -78,7 +81,8 @@ final class RingCalls {
   /**
    * A free slot if one is known, or else a place beside other tasks if it {@code maySlowOthers}
    * them. An {@code urgent} task goes to a slow worker only if no other will do. Where backlogs
-   * would fill the slots that it leaves free there, it had rather slow tasks on a quick one.
+   * would fill the slots that it leaves free there, it had rather slow tasks on a quick one. Best
+   * is a quick one that no home relays for, which would double the hops of its start.
    */
   @Nullable Target find(
       Backlog.Line line,
@@ -86,20 +90,27 @@ final class RingCalls {
       boolean maySlowOthers,
       Predicate<Member> wanted,
       long nowMs) {
+    int all = pool.ring().size();
+    Predicate<Member> notSlow = wanted.and(peer -> !pool.slowWorkers().has(peer.id()));
+    Predicate<PeerId> linked = pool.linked();
     Target quick = null;
-    if (urgent && pool.slowWorkers().any()) {
-      Predicate<Member> notSlow = peer -> !pool.slowWorkers().has(peer.id());
-      quick = among(line, maySlowOthers && pool.full(), notSlow.and(wanted), nowMs);
+    // More tasks would crowd those few workers.
+    if (urgent && linked != null && meter.claimedSlots() < all / REACH_FOR_A_LINK) {
+      Predicate<Member> best = notSlow.and(peer -> linked.test(peer.id()));
+      quick = among(line, maySlowOthers && pool.full(), best, REACH_FOR_A_LINK, nowMs);
+    }
+    if (quick == null && urgent && pool.slowWorkers().any()) {
+      quick = among(line, maySlowOthers && pool.full(), notSlow, all, nowMs);
       if (quick == null && maySlowOthers && !pool.full()) {
-        quick = among(line, false, wanted, nowMs);
-        quick = quick != null ? quick : among(line, true, notSlow.and(wanted), nowMs);
+        quick = among(line, false, wanted, all, nowMs);
+        quick = quick != null ? quick : among(line, true, notSlow, all, nowMs);
       }
     }
-    return quick != null ? quick : among(line, maySlowOthers, wanted, nowMs);
+    return quick != null ? quick : among(line, maySlowOthers, wanted, all, nowMs);
   }
 
   private @Nullable Target among(
-      Backlog.Line line, boolean maySlowOthers, Predicate<Member> wanted, long nowMs) {
+      Backlog.Line line, boolean maySlowOthers, Predicate<Member> wanted, int reach, long nowMs) {
     Ring ring = pool.ring();
     Shape shape = line.shape();
     int first = ring.after(line.point());
@@ -144,11 +155,11 @@ final class RingCalls {
       return new Target(peer, pool.full() && maySlowOthers ? Urgency.CALLS : Urgency.PAYS);
     }
     if (maySlowOthers && !line.near() && !ownPlacesFull) {
-      peer = walk(first, shape, each -> hasOwnPlace(each) && even.test(each));
-      ownPlacesFull = peer == null;
+      peer = walk(first, reach, shape, each -> hasOwnPlace(each) && even.test(each));
+      ownPlacesFull = peer == null && reach == ring.size();
     }
-    peer = maySlowOthers && peer == null ? walk(first, shape, even) : peer;
-    peer = maySlowOthers && peer == null ? walk(first, shape, open) : peer;
+    peer = maySlowOthers && peer == null ? walk(first, reach, shape, even) : peer;
+    peer = maySlowOthers && peer == null ? walk(first, reach, shape, open) : peer;
     sent += peer == null ? 0 : 1;
     return peer == null ? null : new Target(peer, Urgency.CALLS);
   }
@@ -165,10 +176,10 @@ final class RingCalls {
     return meter.slotsAt(peer.id()) < (places + turn) / count;
   }
 
-  private @Nullable Member walk(int first, Shape shape, Predicate<Member> wanted) {
+  private @Nullable Member walk(int first, int reach, Shape shape, Predicate<Member> wanted) {
     Ring ring = pool.ring();
     BitSet fitting = ring.fit(shape).places();
-    for (int step = 0; step < ring.size(); step++) {
+    for (int step = 0; step < reach; step++) {
       int place = (first + step) % ring.size();
       if (fitting.get(place) && wanted.test(ring.at(place))) {
         return ring.at(place);

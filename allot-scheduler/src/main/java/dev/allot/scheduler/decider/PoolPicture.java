@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The pool as one owner last heard of it: its peers, its lanes' deciders, and the dues. */
@@ -49,6 +50,7 @@ public final class PoolPicture implements LaneReadings {
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private final Map<Integer, LaneSettings> settings = new HashMap<>();
   private boolean paused;
+  private @Nullable Predicate<PeerId> linked;
 
   /** The scarce peers that some lane needs, and finds no room on. */
   private final BitSet awaited = new BitSet();
@@ -242,6 +244,15 @@ public final class PoolPicture implements LaneReadings {
 
   public Ring ring() {
     return ring;
+  }
+
+  /** Which peers this owner reaches with no relay. Null if it reaches all so. */
+  public @Nullable Predicate<PeerId> linked() {
+    return linked;
+  }
+
+  public void setLinked(@Nullable Predicate<PeerId> next) {
+    linked = next;
   }
 
   public SlowWorkers slowWorkers() {

@@ -61,6 +61,8 @@ public final class ShardState {
   /** The wall times at which the silent workers of its claims became suspects. */
   public final Map<PeerId, Long> suspectedAtMs = new HashMap<>();
 
+  private Set<PeerId> silentWorkers = Set.of();
+
   public final TaskCache cache;
 
   public final ShardLedgers ledgers;
@@ -248,6 +250,9 @@ public final class ShardState {
       if (claim.awaitsOutcome()) {
         PeerId worker = requireNonNull(claim.worker());
         boolean suspect = !view.trusts(worker);
+        if (!suspect && !silentWorkers.contains(worker)) {
+          continue;
+        }
         boolean mayBeParked = suspect && patienceMs(claim, loop.wallMs() - claim.grantedAtMs()) > 0;
         queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
         if (suspect) {
@@ -255,6 +260,7 @@ public final class ShardState {
         }
       }
     }
+    silentWorkers = silent;
     suspectedAtMs.keySet().retainAll(silent);
     for (PeerId worker : silent) {
       Member member = view.member(worker);
