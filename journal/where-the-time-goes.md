@@ -9,3 +9,52 @@ Urgent starts, the relief of slow stable peers and bulk work were built and time
 3. Why are the slowest starts slow: a slow machine, more work, a fault, or waiting for others?
 
 The smallest cluster that answers it is that of the run of 0.8.0, which also makes the two comparable: nine stable peers with four cores each, 125 machines of four cores with 32 workers each, two for the workers that join, and one for the clients.
+
+## The first run
+
+`blackbox/starts --phases --sleep --per-s 20 --via jobless keyed` ran once on e307ec09f. Sixty teams sent commands that sleep for 50 ms to 10 minutes, and six lanes far under their shares sent 20 a second each, three of them to jobs. Each of 1,442,014 tasks got one right result. The run cost 243 core-hours.
+
+The machines are virtual, their traffic is tunnelled on their own cores, and their hosts withheld up to half of the CPU of a few. Each worker machine carries 256 slots on four cores, so workers have a 64th of the CPU that a real site would give them.
+
+**Method.** Every machine logged its CPU, disk and traffic each second. A process of real-time priority timed datagrams to the stable machines. The stable peers logged their pauses, and ran under async-profiler at 200 samples a second, which costs them a little.
+
+**The limit** of a start is 8 ms. It needs six hops of 1 ms: to a gateway, to the owner, to the replicas and back, to the worker, and the command's report. A sync takes 0.5 ms, and bash 1.7 ms. *Bare* is the same sum, drawn from the datagrams that were timed in that phase. It includes what our own packets do to the tunnels, so it lies above the true limit.
+
+| Phase, and starts a second | Wait: median; p99, ms | Bare | Target p99 | 0.8.0's p99 | Stable machines: computing, in the kernel, disk, idle | Their protocol thread: running; waiting for a core | Worker machines: computing, in the kernel, idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle, and a minute old: 120 | 40; 567 | 14; 34 | 60 | 68 | 13, 21, 1, 55% | 30; 7% | 7, 6, 86% |
+| Surge, 20 s: 4,400 | 397; 8,946 | 20; 44 | 500 | 10,900 | 44, 26, 1, 27% | 67; 19% | 55, 34, 9% |
+| Steady: 615 | 40; 151 | 13; 24 | 60 | 222 | 17, 29, 2, 46% | 48; 12% | 25, 19, 55% |
+| 50 leave and 50 join: 540 | 33; 184 | 12; 24 | 100 | 4,000 | 15, 26, 2, 54% | 46; 9% | 21, 17, 61% |
+| A zone is cut off, 80 s: 390 | 43; 610 | 12; 29 | | 653 | 17, 24, 2, 54% | 46; 7% | 21, 15, 63% |
+| It comes back, 30 s: 1,040 | 82; 2,848 | 14; 42 | 250 | 2,600 | 19, 25, 1, 52% | 40; 10%, and 70; 14% on three | 26, 19, 53% |
+| Short tasks: 4,400 | 79; 579 | 18; 91 | 100 | 677 | 20, 30, 1, 43% | 58; 11% | 24, 21, 54% |
+
+The p99 is the worst lane's. Machines are given by their median, and what is missing from 100% was withheld by the host. Nearly all of a stable machine's time in the kernel is sending and receiving. 0.8.0 ran on other machines, with half as many such lanes, so only large differences count.
+
+In the surge, half of the machines had started 256 commands after 6.2 s, 90% after 10.0 s, and the last after 12.9 s. The backlogs themselves arrived over 8 s, and the cores could have made those launches in 0.2 s. The last machines had no idle time left, and their hosts withheld under a tenth.
+
+**Why the slowest 1% were slow**
+
+| Phase | Before the shard had the task, or after the command began | Delivery to the worker | Launch | Commit | Turned away by a worker | What they had in common |
+| --- | --- | --- | --- | --- | --- | --- |
+| Idle | 62% | 9% | 3% | 12% | 11% | Most came in the first 5 s, on cold code. A stable peer was passed over then. |
+| Surge | 21% | 40% | 22% | 1% | 7% | Workers' cores were full, and some answered no ping for 3 s. |
+| Steady | 36% | 22% | 25% | 7% | 4% | A quarter ran on the ten machines that lost over a tenth of their CPU, which got 6% of all. |
+| Churn | 48% | 23% | 9% | 8% | 8% | Half met a full collection on a stable peer, against 5% of all. |
+| Return | 60% | 8% | 1% | 6% | 23% | Three stable peers had most of the shards. Three were returning, one had been relieved, and two were passed over while handshakes and the compiler took their cores. |
+| Short tasks | 60% | 15% | 3% | 13% | 8% | The tunnels were queueing. A bare round trip had a p99 of 89 ms. |
+
+So no machine was full outside the surge. A start mostly waited for other peers: for nine hops where six would do, and at each for a protocol thread that was half busy.
+
+**What it showed, worst first**
+
+1. **Full collections stop a stable peer for 200 to 400 ms,** every few minutes. Of the 14 times that a running stable peer was passed over as silent, 8 came within 0.1 s of one. Three more came a second after a peer had been given its shards back, and had it relieved for a minute or more.
+2. **An urgent task's notice, answer and orders each passed through the worker's home.**
+3. **The protocol thread was 30% busy on an idle pool,** and a quarter of its time went into sockets and TLS. Its cost is the number of packets.
+4. **Each view stopped every stable peer for 14 ms,** and for up to 50 when its cores were contended. A surge or a return brings two or three views a second.
+5. **Workers spent 1.3 of four cores on watching 256 sleeping commands.**
+
+**Shares** were 6.8% off from the steady phase on, which fails the benchmark's check. The median lane was 0.4% off, and only two were over 2%. They were the first two small lanes to reach the idle pool, and took five times their due. Commands that only sleep lose nothing by being slowed, and are charged in full, so that took four minutes to drain. Over the first ten minutes those lanes were 39 and 37% over, and the median lane 1.6% off. That is the stated limit for borrowers that only sleep. 0.8.0's run measured progress in another way, so the two cannot be compared.
+
+The cut of 80 s made 3,344 commands run again, where two cuts made 12,000 do so in 0.8.0.
