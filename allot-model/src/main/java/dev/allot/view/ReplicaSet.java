@@ -1,5 +1,6 @@
 package dev.allot.view;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Since;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param waiting why the owner cannot open the shard, if it has said so
  * @param quarantine the internal error that has stopped the shard for the rest of this term
  * @param bestDisks those on which an owner found the best of what is left, while the shard waited
+ * @param grace null unless the disks of the last whole set have lost their seats only by absence
  */
 public record ReplicaSet(
     long term,
@@ -33,7 +35,8 @@ public record ReplicaSet(
     boolean forced,
     @Nullable String waiting,
     @Nullable String quarantine,
-    @Since(6) @Nullable List<Long> bestDisks) {
+    @Since(6) @Nullable List<Long> bestDisks,
+    @Since(7) @Nullable Grace grace) {
   /** A batch is committed once so many of its term's seats have synced it. */
   public static final int COPIES = 3;
 
@@ -43,11 +46,25 @@ public record ReplicaSet(
   /** In three zones, as 2 + 2 + 1, so that no one zone does. */
   public static final int MOST_SEATS = COPIES + 2;
 
+  /** For so long after a set was last whole, it waits for a disk that is away. */
+  public static final Duration GRACE_PERIOD = Duration.ofMinutes(10);
+
+  /** How a set that is not whole treats absent disks. One that returns gets its seat back. */
+  @Since(7)
+  public enum Grace {
+    /** While three seats have the history, stand-ins take only new writes. */
+    OPEN,
+    /** The same, and the owner has seen three seats with all of the shard in this term. */
+    STEADY,
+    /** Stand-ins copy the history. */
+    OVER
+  }
+
   /** A set that has been replaced. */
   public record Earlier(long term, List<Seat> seats) {}
 
   public static ReplicaSet founding(long term, List<Seat> seats) {
-    return new ReplicaSet(term, seats, List.of(), 0, false, null, null, null);
+    return new ReplicaSet(term, seats, List.of(), 0, false, null, null, null, null);
   }
 
   public PeerId owner() {
@@ -72,6 +89,42 @@ public record ReplicaSet(
     return wholeTerm == term;
   }
 
+  public boolean inGrace() {
+    return grace == Grace.OPEN || steady();
+  }
+
+  /** Whether it lacks nothing but the disks that it waits for, and could do without them. */
+  public boolean steady() {
+    return grace == Grace.STEADY;
+  }
+
+  /** The seats as they were when it was last whole, or was founded. */
+  public List<Seat> lastWhole() {
+    return earlier.isEmpty() ? seats : earlier.getFirst().seats();
+  }
+
+  /** The seats that their disks would get back. */
+  public List<Seat> absent() {
+    return grace == null
+        ? List.of()
+        : lastWhole().stream()
+            .filter(old -> seats.stream().noneMatch(seat -> seat.disk() == old.disk()))
+            .toList();
+  }
+
+  /** The absent for which stand-ins put off copying. None once a further failure leaves too few. */
+  public List<Seat> awaited() {
+    return inGrace() && seats.stream().filter(Seat::whole).count() >= COPIES ? absent() : List.of();
+  }
+
+  /** Whether the seat's disk has been absent, and may not have been patched yet. */
+  public boolean mayLag(Seat seat) {
+    return grace != null
+        && !(steady() && seated(seat.id()))
+        && Stream.concat(Stream.of(seats), earlier.stream().map(Earlier::seats))
+            .anyMatch(set -> set.stream().noneMatch(each -> each.disk() == seat.disk()));
+  }
+
   /** The seats of this set and then of the earlier ones, newest first. */
   public List<Seat> everySeat() {
     List<Seat> all = new ArrayList<>(seats);
@@ -87,8 +140,9 @@ public record ReplicaSet(
   public ReplicaSet succeededBy(long newTerm, List<Seat> newSeats, boolean byForce) {
     List<Earlier> sets = new ArrayList<>(earlier);
     sets.add(new Earlier(term, seats));
+    Grace next = steady() ? Grace.OPEN : grace;
     return new ReplicaSet(
-        newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null, null, bestDisks);
+        newTerm, newSeats, List.copyOf(sets), wholeTerm, byForce, null, null, bestDisks, next);
   }
 
   /**
@@ -124,7 +178,8 @@ public record ReplicaSet(
             forced,
             waiting,
             quarantine,
-            bestDisks);
+            bestDisks,
+            grace);
     return changed.equals(this) ? this : changed;
   }
 
@@ -136,15 +191,20 @@ public record ReplicaSet(
 
   public ReplicaSet madeWhole() {
     List<Seat> wholeSeats = seats.stream().map(seat -> seat.withWhole(true)).toList();
-    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null, quarantine, null);
+    return new ReplicaSet(term, wholeSeats, List.of(), term, false, null, quarantine, null, null);
   }
 
   public ReplicaSet waitingFor(@Nullable String reason) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine, bestDisks);
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine, bestDisks, grace);
   }
 
   public ReplicaSet withBestOn(List<Long> disks) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, quarantine, disks);
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, quarantine, disks, grace);
+  }
+
+  public ReplicaSet with(Grace next) {
+    return new ReplicaSet(
+        term, seats, earlier, wholeTerm, forced, waiting, quarantine, bestDisks, next);
   }
 
   /**
@@ -167,6 +227,6 @@ public record ReplicaSet(
   }
 
   public ReplicaSet quarantinedBy(@Nullable String error) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error, bestDisks);
+    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error, bestDisks, grace);
   }
 }

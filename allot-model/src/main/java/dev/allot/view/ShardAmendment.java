@@ -17,6 +17,14 @@ public sealed interface ShardAmendment extends Amendment {
   /** Every replica of the set of this term holds the whole shard. */
   record Whole(int shard, long term) implements ShardAmendment {}
 
+  /** The set awaits a disk, and each seat that is believed to hold the whole shard does. */
+  @Since(7)
+  record Steady(int shard, long term) implements ShardAmendment {}
+
+  /** The set has waited long enough, or has kept as many undo records as it may. */
+  @Since(7)
+  record EndGrace(int shard, long term) implements ShardAmendment {}
+
   /** This replica has lost its copy, or never had all of it. The shard needs a new term. */
   record Lacks(int shard, long term, PeerId replica) implements ShardAmendment {}
 

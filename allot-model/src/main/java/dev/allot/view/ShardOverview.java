@@ -1,5 +1,7 @@
 package dev.allot.view;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -30,7 +32,7 @@ public record ShardOverview(View view) {
 
   /** Only an incarnation that was seated when the set was last whole is known to have it all. */
   public boolean hasEnoughCopies(ReplicaSet set) {
-    List<Seat> lastWhole = set.earlier().isEmpty() ? set.seats() : set.earlier().getFirst().seats();
+    List<Seat> lastWhole = set.steady() ? set.seats() : set.lastWhole();
     return set.seats().stream()
             .filter(seat -> seat.whole() && view.trusts(seat.id()))
             .filter(seat -> lastWhole.stream().map(Seat::id).anyMatch(seat.id()::equals))
@@ -112,12 +114,30 @@ public record ShardOverview(View view) {
       sentences.add("The " + describe(disk) + ". " + effectOf(disk));
     }
     copiesMissing().ifPresent(sentences::add);
+    sentences.addAll(absences());
     shardsByCause.forEach(
         (cause, shards) -> {
           String subject = shards.size() == 1 ? "Shard " : "Each of shards ";
           sentences.add(subject + String.join(", ", shards) + " " + cause + ".");
         });
     return sentences;
+  }
+
+  private List<String> absences() {
+    return sets()
+        .flatMap(set -> set.awaited().stream())
+        .collect(Collectors.groupingBy(Seat::disk, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(
+            seats ->
+                "%s is away, and %d of the shards wait for its disk for up to %d minutes before they are copied elsewhere. Each is on 3 other disks. Start that peer, or if its disk is lost, run `allot forget %s`."
+                    .formatted(
+                        view.nameOf(seats.getFirst()),
+                        seats.size(),
+                        ReplicaSet.GRACE_PERIOD.toMinutes(),
+                        Member.diskName(seats.getFirst().disk())))
+        .toList();
   }
 
   private String effectOf(ShardTable.TightDisk disk) {

@@ -1,5 +1,6 @@
 package dev.allot.replication;
 
+import dev.allot.api.Since;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
@@ -76,6 +77,10 @@ public sealed interface ShardMessage {
 
   /** Says that a batch has not arrived. The owner has its sender patched. */
   record Missing(int shard, long term) implements ShardMessage {}
+
+  /** Says that its sender waits for its turn to be patched, and so is not stalled. */
+  @Since(7)
+  record Queued(int shard, long term) implements ShardMessage {}
 
   /** Tells a peer that the shard has moved on to this term. */
   record Outdated(int shard, long term) implements ShardMessage {}

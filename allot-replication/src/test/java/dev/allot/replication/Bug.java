@@ -111,7 +111,8 @@ enum Bug {
         set.forced(),
         set.waiting(),
         set.quarantine(),
-        set.bestDisks());
+        set.bestDisks(),
+        set.grace());
   }
 
   private List<Seat> distort(List<Seat> seats, View view) {

@@ -95,7 +95,7 @@ final class Views {
     deciding = false;
     FixedView last = current();
     long epoch = last.epoch() + 1;
-    ShardTable next = ShardPlanner.next(last.shards(), members.values(), proposals, epoch);
+    ShardTable next = ShardPlanner.next(last.shards(), members.values(), proposals, epoch, last.level());
     proposals.clear();
     if (!next.equals(last.shards()) || !members.equals(last.byId())) {
       publish(epoch, next);

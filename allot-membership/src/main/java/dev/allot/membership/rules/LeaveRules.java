@@ -26,13 +26,13 @@ public record LeaveRules(AgreedView view) {
       return true;
     }
     return member.stopping()
-        ? !halting() && holdings(member).allMatch(this::handedOver)
+        ? !halting() && holdings(member).allMatch(set -> handedOver(set, member))
         : staying().count() >= ReplicaSet.COPIES && holdings(member).findAny().isEmpty();
   }
 
   /** A suspect may yet be restored, so it is waited for. */
-  private boolean handedOver(ReplicaSet set) {
-    return set.whole() && heirs().limit(ReplicaSet.COPIES).allMatch(heir -> set.seated(heir.id()));
+  private boolean handedOver(ReplicaSet set, Member member) {
+    return set.steady() ? !set.seated(member.id()) : set.whole() && heirs().limit(ReplicaSet.COPIES).allMatch(heir -> set.seated(heir.id()));
   }
 
   /** Whether the pool cannot work without the members that are stopping, or have just stopped. */

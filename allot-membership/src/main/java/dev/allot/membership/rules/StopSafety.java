@@ -65,7 +65,7 @@ public final class StopSafety {
             && held.stream()
                 .allMatch(
                     set -> set.replicas().stream().filter(stays).count() >= ReplicaSet.COPIES);
-    return ample ? copying(held) : objectionToGoingAlone(peer);
+    return ample ? copying(held, stays) : objectionToGoingAlone(peer, stays);
   }
 
   /** Those that are away count, or each grant would lower the bar for the next. */
@@ -89,7 +89,7 @@ public final class StopSafety {
         .works();
   }
 
-  private Optional<String> objectionToGoingAlone(Member peer) {
+  private Optional<String> objectionToGoingAlone(Member peer, Predicate<PeerId> stays) {
     for (Member other : stable) {
       if (!other.id().equals(peer.id()) && !staying.contains(other.id())) {
         return Optional.of(other.name() + " " + troubleOf(other));
@@ -110,7 +110,7 @@ public final class StopSafety {
                     .formatted(gone.name(), Member.diskName(gone.disk())))
         .or(this::tooFew)
         .or(() -> outvotedWithout(peer))
-        .or(() -> copying(view.shards().sets()));
+        .or(() -> copying(view.shards().sets(), stays));
   }
 
   private Optional<String> outvotedWithout(Member peer) {
@@ -142,8 +142,12 @@ public final class StopSafety {
         : Optional.empty();
   }
 
-  private static Optional<String> copying(List<ReplicaSet> sets) {
-    return sets.stream().allMatch(ReplicaSet::whole)
+  private static Optional<String> copying(List<ReplicaSet> sets, Predicate<PeerId> stays) {
+    Predicate<ReplicaSet> keepsThree =
+        set ->
+            set.seats().stream().filter(seat -> seat.whole() && stays.test(seat.id())).count()
+                >= ReplicaSet.COPIES;
+    return sets.stream().allMatch(set -> set.whole() || (set.steady() && keepsThree.test(set)))
         ? Optional.empty()
         : Optional.of("some shards do not have all their copies yet");
   }

@@ -436,7 +436,7 @@ public final class ViewDraft {
     }
     followCordons(poolConfig, LeaveRules.halting(roster.stable(), voters.size()));
     ShardTable before = base.shards();
-    ShardTable table = ShardPlanner.next(noted, roster.stable(), ofShards, epoch);
+    ShardTable table = ShardPlanner.next(noted, roster.stable(), ofShards, epoch, base.level());
     ofConfig.addAll(notesOfForces(ofShards, table, epoch));
     new GoingBack(base, table, epoch, wallMs, afterRefound, forced)
         .revision(poolConfig, ofConfig, id)

@@ -39,6 +39,7 @@ final class Ownership {
         Comparator.comparing((Seat seat) -> !seat.whole())
             .thenComparingInt(seat -> succession.unfitnessOf(seat.id()))
             .thenComparing(seat -> succession.relieved(seat.id()))
+            .thenComparing(seat -> draft.base().mayLag(seat))
             .thenComparing(seat -> !draft.base().seated(seat.id()))
             .thenComparingInt(seat -> owned.count(seat.id()) - (seat.id().equals(present) ? 1 : 0))
             .thenComparingInt(seat -> clashes(draft, seat.id()));

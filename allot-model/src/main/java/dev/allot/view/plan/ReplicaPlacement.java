@@ -100,6 +100,10 @@ public final class ReplicaPlacement {
       hasRoom = room.atLeast(Room.LOW);
       fit = member.state() == Member.State.UP && !sidelined;
     }
+
+    boolean in(List<Seat> seats) {
+      return seats.stream().anyMatch(seat -> seat.disk() == member.disk());
+    }
   }
 
   ReplicaPlacement(
@@ -174,11 +178,33 @@ public final class ReplicaPlacement {
   void repair(SetDraft draft) {
     List<Node> kept = nodesOf(draft);
     boolean complete = kept.size() >= width || kept.containsAll(returned(draft));
-    if ((allFit(draft) && complete) || reachable.size() < ReplicaSet.COPIES) {
+    boolean regained = regain(draft, kept);
+    if ((allFit(draft) && complete && !regained) || reachable.size() < ReplicaSet.COPIES) {
       return;
     }
     dropUnfit(draft, kept);
     seat(draft, fill(draft, kept));
+  }
+
+  /** Gives absent disks that have returned their seats back, in place of stand-ins. */
+  private boolean regain(SetDraft draft, List<Node> kept) {
+    List<Seat> absent = draft.base().absent();
+    if (absent.isEmpty()) {
+      return false;
+    }
+    List<Node> back =
+        returned(draft).stream().filter(node -> !node.member.silent() && node.in(absent)).toList();
+    List<Seat> home = draft.base().lastWhole();
+    for (Node node : back) {
+      kept.add(node);
+      if (kept.size() > Math.min(width, home.size())) {
+        kept.stream()
+            .filter(other -> !other.in(home))
+            .max((one, other) -> compare(one, other, kept))
+            .ifPresent(kept::remove);
+      }
+    }
+    return !back.isEmpty();
   }
 
   /** Swaps one replica of a new pool, which has no history and no work to hold up. */
@@ -261,7 +287,7 @@ public final class ReplicaPlacement {
     List<Node> unfit =
         kept.reversed().stream()
             .filter(node -> !node.fit)
-            .filter(node -> node.sidelined || draft.base().whole())
+            .filter(node -> node.sidelined || draft.base().whole() || draft.base().steady())
             .sorted(
                 Comparator.comparing((Node node) -> node.hasRoom).thenComparing(heirs::contains))
             .toList();

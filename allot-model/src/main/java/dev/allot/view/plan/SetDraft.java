@@ -58,6 +58,18 @@ final class SetDraft {
     }
   }
 
+  void markSteady() {
+    if (!base.awaited().isEmpty()) {
+      base = base.with(ReplicaSet.Grace.STEADY);
+    }
+  }
+
+  void endGrace() {
+    if (base.inGrace()) {
+      base = base.with(ReplicaSet.Grace.OVER);
+    }
+  }
+
   void markLacking(PeerId replica) {
     renewed = true;
     seats.replaceAll(seat -> seat.id().equals(replica) ? seat.withWhole(false) : seat);

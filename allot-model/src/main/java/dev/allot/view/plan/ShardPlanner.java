@@ -24,21 +24,25 @@ import java.util.stream.IntStream;
  * Decides who holds each shard in the next view. It is a pure function of its arguments.
  *
  * <p>A replica that cannot serve is replaced at once. Every other move waits until its set is
- * whole, swaps one replica, and happens only if it spreads the duties better.
+ * whole, swaps one replica, and happens only if it spreads the duties better. None happens while a
+ * set is in its grace period, as the load is then uneven only until the absent are back.
  */
 public final class ShardPlanner {
   private final long epoch;
   private final List<SetDraft> drafts;
   private final ReplicaPlacement placement;
   private final Succession succession;
+  private final Absences absences;
 
   private ShardPlanner(
       List<SetDraft> drafts,
       Collection<Member> members,
       Set<PeerId> sidelined,
       Map<PeerId, Room> rooms,
-      long epoch) {
+      long epoch,
+      int level) {
     this.epoch = epoch;
+    absences = new Absences(members, sidelined, level);
     this.drafts = drafts;
     succession = new Succession(members);
     this.placement = new ReplicaPlacement(members, sidelined, rooms, drafts);
@@ -69,7 +73,8 @@ public final class ShardPlanner {
       ShardTable previous,
       Collection<Member> members,
       List<ShardAmendment> amendments,
-      long newEpoch) {
+      long newEpoch,
+      int level) {
     Map<NodeId, Member> newDisks =
         members.stream()
             .filter(Member::newDisk)
@@ -96,7 +101,7 @@ public final class ShardPlanner {
             .filter(disk -> disk.getValue() != Room.AMPLE && !gone.test(disk.getKey()))
             .map(disk -> new ShardTable.TightDisk(disk.getKey(), disk.getValue()))
             .toList();
-    List<ReplicaSet> sets = new ShardPlanner(drafts, members, sidelined, rooms, newEpoch).plan();
+    List<ReplicaSet> sets = new ShardPlanner(drafts, members, sidelined, rooms, newEpoch, level).plan();
     ShardTable next = new ShardTable(sets, List.copyOf(sidelined), tightDisks);
     return next.equals(previous) ? previous : next;
   }
@@ -109,6 +114,8 @@ public final class ShardPlanner {
       int members) {
     switch (amendment) {
       case ShardAmendment.Whole _ -> draft.markWhole();
+      case ShardAmendment.Steady _ -> draft.markSteady();
+      case ShardAmendment.EndGrace _ -> draft.endGrace();
       case ShardAmendment.Lacks lacks -> draft.markLacking(lacks.replica());
       case ShardAmendment.Sideline sideline -> {
         if (sideline.broken() || sidelined.size() < ShardTable.mostSidelined(members)) {
@@ -126,9 +133,11 @@ public final class ShardPlanner {
 
   private List<ReplicaSet> plan() {
     drafts.forEach(placement::repair);
+    boolean awaiting = drafts.stream().map(this::finish).anyMatch(ReplicaSet::inGrace);
     new Ownership(drafts, movable(), succession).introduce();
     // In order of reversed bits, so that a newcomer's shards are far apart and serve many lanes.
     movable().stream()
+        .filter(_ -> !awaiting)
         .sorted(
             Comparator.comparing(draft -> Integer.reverse(draft.shard()), Integer::compareUnsigned))
         .forEach(placement::improveGently);
@@ -139,7 +148,11 @@ public final class ShardPlanner {
     if (succession.calm() && drafts.stream().noneMatch(this::moving)) {
       ownership.spread();
     }
-    return drafts.stream().map(draft -> draft.finish(epoch)).toList();
+    return drafts.stream().map(this::finish).toList();
+  }
+
+  private ReplicaSet finish(SetDraft draft) {
+    return absences.judge(draft.base(), draft.finish(epoch));
   }
 
   private List<SetDraft> movable() {

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import dev.allot.api.Sender;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.env.Room;
 import dev.allot.view.AuditStamp;
 import dev.allot.view.Member;
@@ -170,7 +171,7 @@ class ShardPlannerTest {
     grow(3, 1, 1);
     mark(table.set(0).owner(), Member.State.SUSPECT);
 
-    assertThat(ShardPlanner.next(table, members, List.of(), epoch + 1)).isSameAs(table);
+    assertThat(ShardPlanner.next(table, members, List.of(), epoch + 1, Release.OWN.highestLevel())).isSameAs(table);
   }
 
   @Test
@@ -184,7 +185,7 @@ class ShardPlannerTest {
             new ShardAmendment.Whole(SHARDS, term),
             new ShardAmendment.Whole(0, term));
 
-    assertThat(ShardPlanner.next(table, members, amendments, epoch + 1)).isSameAs(table);
+    assertThat(ShardPlanner.next(table, members, amendments, epoch + 1, Release.OWN.highestLevel())).isSameAs(table);
   }
 
   /** For each run of that many shards, also those that wrap around, how many owners it has. */
@@ -218,7 +219,7 @@ class ShardPlannerTest {
   }
 
   private void step(List<ShardAmendment> amendments) {
-    table = ShardPlanner.next(table, members, amendments, ++epoch);
+    table = ShardPlanner.next(table, members, amendments, ++epoch, Release.OWN.highestLevel());
     terms += (int) sets().filter(set -> set.term() == epoch).count();
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
+import dev.allot.env.Release;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ShardAmendment;
@@ -56,7 +57,7 @@ final class ZonedPool {
         IntStream.range(0, SHARDS)
             .<ShardAmendment>mapToObj(s -> new ShardAmendment.Whole(s, before.set(s).term()))
             .toList();
-    table = ShardPlanner.next(before, members, copied, ++epoch);
+    table = ShardPlanner.next(before, members, copied, ++epoch, Release.OWN.highestLevel());
     return !table.equals(before);
   }
 

@@ -103,6 +103,7 @@ final class Duty {
       case ShardMessage.Confirm confirm when secondary != null && fromOwner ->
           secondary.handle(confirm);
       case ShardMessage.Missing _ when log != null -> log.orderPatch(from);
+      case ShardMessage.Queued _ when log != null -> log.queued(from);
       case ShardMessage.Seal _ -> answerSeal(from);
       case ShardMessage.Sealed sealed when recovery != null -> recovery.handle(from, sealed);
       case ShardMessage.CatchUp order -> catchUp(order);
@@ -121,7 +122,8 @@ final class Duty {
     }
   }
 
-  void tick() {
+  void tick(GraceClock graceClock) {
+    graceClock.tick(term, replica);
     repairRunner.tick();
     trimAgedUndoRecords();
     if (recovery != null) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaHost {
   private final Site site;
   private final int shard;
+  private final GraceClock graceClock = new GraceClock();
   private @Nullable Replica replica;
   private @Nullable Duty duty;
   private @Nullable View view;
@@ -115,7 +116,7 @@ final class ReplicaHost {
 
   void tick() {
     if (duty != null) {
-      duty.tick();
+      duty.tick(graceClock);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.allot.replication.log;
 
+import java.util.stream.IntStream;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Network;
@@ -62,6 +63,7 @@ public final class OwnedLog implements ShardLog {
   private boolean confirmScheduled;
   private boolean open;
   private boolean served;
+  private boolean awaiting;
   private ShardTable.@Nullable TightDisk tightest;
   private @Nullable Quarantine quarantine;
 
@@ -93,12 +95,18 @@ public final class OwnedLog implements ShardLog {
         && !next.earlier().isEmpty()
         && next.earlier().getLast().term() == term.number()
         && !next.forced()
-        && (next.wholeTerm() == term.number() || !regainsACopy(next));
+        && (next.wholeTerm() == term.number() || !regainsACopy(next) || needsNoOldCopy(next));
   }
 
   /** Only a recovery can bring an old copy forward, which a set that is not whole may need. */
   private boolean regainsACopy(ReplicaSet next) {
     return next.seats().stream().anyMatch(seat -> seat.whole() && !term.set().seated(seat.id()));
+  }
+
+  private boolean needsNoOldCopy(ReplicaSet next) {
+    return next.grace() != null
+        && replicas.stream().filter(each -> each.whole && next.seated(each.peer)).count()
+            >= ReplicaSet.COPIES;
   }
 
   /** What is still pending from the term before commits with this one's first batch. */
@@ -323,6 +331,14 @@ public final class OwnedLog implements ShardLog {
     ReplicaProgress secondary = progressOf(from);
     if (secondary != null && index > secondary.patchedTo) {
       secondary.patchedTo = index;
+      queued(from);
+    }
+  }
+
+  /** Nor is one that waits for its other shards' patches. */
+  public void queued(PeerId from) {
+    ReplicaProgress secondary = progressOf(from);
+    if (secondary != null) {
       secondary.stalledTicks = 0;
       secondary.lateTicks = 0;
     }
@@ -337,13 +353,15 @@ public final class OwnedLog implements ShardLog {
 
   public void viewChanged() {
     secondaries().forEach(secondary -> secondary.absent = !term.present(secondary.peer));
+    awaiting = !term.set().awaited().isEmpty();
     tightest = new ShardOverview(term.view()).tightest(term.set());
   }
 
   public void tick() {
     ReplicaWatch.tick(term, replicas, local.last(), round);
     for (ReplicaProgress secondary : secondaries()) {
-      if (secondary.stalledTicks > 1 || secondary.refused || !secondary.whole) {
+      boolean copying = !secondary.whole && !term.set().steady();
+      if (secondary.stalledTicks > 1 || secondary.refused || copying) {
         prompt(secondary);
       }
     }
@@ -457,9 +475,19 @@ public final class OwnedLog implements ShardLog {
   }
 
   private void reportIfWhole() {
-    if (open && !term.set().whole() && replicas.stream().allMatch(replica -> replica.whole)) {
-      term.propose(new ShardAmendment.Whole(term.shard(), term.number()));
+    ReplicaSet set = term.set();
+    if (!open || set.whole() || set.steady()) {
+      return;
     }
+    if (!awaiting && replicas.stream().allMatch(replica -> replica.whole)) {
+      term.propose(new ShardAmendment.Whole(term.shard(), term.number()));
+    } else if (awaiting && IntStream.range(0, replicas.size()).allMatch(this::isAsBelieved)) {
+      term.propose(new ShardAmendment.Steady(term.shard(), term.number()));
+    }
+  }
+
+  private boolean isAsBelieved(int seat) {
+    return replicas.get(seat).whole || !term.set().seats().get(seat).whole();
   }
 
   private ReplicaProgress own() {

@@ -43,6 +43,9 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
    */
   private static final long ATOMIC_BYTES = 3 * ShardLog.WINDOW_BYTES;
 
+  /** A copy that has been away for more batches asks only in its turn, so no page is read twice. */
+  private static final int FEW_BATCHES = 256;
+
   private final Term term;
   private final Replica replica;
   private final PeerId source;
@@ -59,6 +62,9 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
 
   /** There was no room for the answer to the request, so it is sent again once there is. */
   private boolean deferred;
+
+  /** It is patched, and its history waits for the end of the set's grace period. */
+  private boolean standingIn;
 
   private boolean cancelled;
 
@@ -83,8 +89,18 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
       ask(heldFrom);
     } else if (fork != null) {
       heldFrom = fork.index();
-      ask(heldFrom);
+      if (afterAbsence() && goal().index() - heldFrom > FEW_BATCHES && !hasRoomFor(false)) {
+        request = fetch(drawId(), heldFrom);
+        deferred = true;
+      } else {
+        ask(heldFrom);
+      }
     }
+  }
+
+  /** An owner's shard is closed meanwhile, so it asks at once. */
+  private boolean afterAbsence() {
+    return term.set().grace() != null && !urgent();
   }
 
   void cancel() {
@@ -129,12 +145,19 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
    */
   void tick() {
     if (request == null) {
+      if (standingIn && !term.set().steady()) {
+        copyUnlessStandingIn();
+      }
       return;
     }
     if (deferred) {
       if (hasRoomFor(false)) {
         deferred = false;
         send(request);
+      } else if (afterAbsence()
+          && !term.site().disk().backlogged()
+          && ++silentTicks % TICKS_BETWEEN_PROBES == 0) {
+        term.send(source, new ShardMessage.Queued(term.shard(), term.number()));
       }
     } else if (++silentTicks % TICKS_BETWEEN_PROBES == 0) {
       term.send(source, fetch(probeId, goal().index()));
@@ -259,8 +282,20 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
 
   private void patched() {
     if (!replica.whole() && target.whole()) {
-      term.site().pacer().add(this);
+      copyUnlessStandingIn();
     }
     onProgress.run();
+  }
+
+  /** A seat that the view counts among those with the history never waits. */
+  private void copyUnlessStandingIn() {
+    standingIn =
+        !urgent()
+            && !term.set().awaited().isEmpty()
+            && term.set().seats().stream()
+                .anyMatch(seat -> seat.id().equals(term.self()) && !seat.whole());
+    if (!standingIn) {
+      term.site().pacer().add(this);
+    }
   }
 }

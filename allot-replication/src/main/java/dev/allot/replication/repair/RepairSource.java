@@ -20,6 +20,9 @@ import java.util.Set;
 public final class RepairSource {
   private static final int PATCH_BYTES = 1 << 20;
 
+  /** A peer that returns asks for many pages in a row, and each holds up this one's loop. */
+  private static final int PATCH_BYTES_AFTER_ABSENCE = 256 << 10;
+
   /** Small enough that reading or writing one piece delays live batches by well under 1 ms. */
   private static final int HISTORY_BYTES = 128 << 10;
 
@@ -45,12 +48,13 @@ public final class RepairSource {
     List<Mutation> rows = new ArrayList<>();
     Set<ByteBuffer> read = new HashSet<>();
     int bytes = 0;
+    int mostBytes = term.set().grace() == null ? PATCH_BYTES : PATCH_BYTES_AFTER_ABSENCE;
     long at = request.empty() ? request.from() : replica.last();
     for (long index = request.from() + 1; index <= at; index++) {
       UndoRecord undoRecord = replica.undoRecord(index);
       undoRecords.add(undoRecord);
       bytes += Long.BYTES + readRows(term, undoRecord, read, rows);
-      if (bytes > PATCH_BYTES) {
+      if (bytes > mostBytes) {
         break;
       }
     }

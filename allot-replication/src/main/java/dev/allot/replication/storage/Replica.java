@@ -42,6 +42,7 @@ public final class Replica {
   private Position vouched = Position.ZERO;
   private byte @Nullable [] cursor;
   private boolean stored;
+  private long undoBytesWritten;
 
   /** Stored only when it changes. The last index is that of the newest undo record. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -103,6 +104,11 @@ public final class Replica {
         Comparators.max(vouched, position),
         Math.clamp(committed, starts.getFirst().index(), last),
         whole());
+  }
+
+  /** Since it was loaded. */
+  public long undoBytesWritten() {
+    return undoBytesWritten;
   }
 
   public UndoRecord undoRecord(long index) {
@@ -219,7 +225,9 @@ public final class Replica {
 
   private void storeUndoRecord(long index, UndoRecord undoRecord) {
     committed = undoRecord.committed();
-    disk.add(Mutation.put(keys.undoRecord(index), Codec.PLAIN.encode(undoRecord)));
+    byte[] bytes = Codec.PLAIN.encode(undoRecord);
+    undoBytesWritten += bytes.length;
+    disk.add(Mutation.put(keys.undoRecord(index), bytes));
   }
 
   private void storeHeader() {

@@ -1,0 +1,63 @@
+package dev.allot.view.plan;
+
+import dev.allot.env.PeerId;
+import dev.allot.view.Member;
+import dev.allot.view.ReplicaSet;
+import dev.allot.view.ReplicaSet.Grace;
+import dev.allot.view.Seat;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Decides whether a set waits for the disks that have left it. A grace period begins only as a set
+ * stops being whole, so no run of faults can prolong it. See journal/absent-peers.md.
+ */
+final class Absences {
+  private static final int FROM_LEVEL = 7;
+
+  private final Set<Long> serving = new HashSet<>();
+  private final Set<Long> stopping = new HashSet<>();
+
+  /** These wait for their shards to be whole without them. */
+  private final Set<Long> givingUp = new HashSet<>();
+
+  private final int level;
+
+  Absences(Collection<Member> members, Set<PeerId> sidelined, int level) {
+    this.level = level;
+    for (Member member : members) {
+      if (member.drains() || sidelined.contains(member.id())) {
+        givingUp.add(member.disk());
+      } else if (member.state() == Member.State.DRAINING) {
+        stopping.add(member.disk());
+      } else if (member.sound()) {
+        serving.add(member.disk());
+      }
+    }
+  }
+
+  /** The planned set, with its grace period begun or ended if that is due. */
+  ReplicaSet judge(ReplicaSet before, ReplicaSet planned) {
+    if (before.whole() && !planned.whole() && level >= FROM_LEVEL) {
+      ReplicaSet patient = planned.with(Grace.OPEN);
+      return mayWait(patient) ? patient : planned;
+    }
+    return planned.inGrace() && !mayWait(planned) ? planned.with(Grace.OVER) : planned;
+  }
+
+  private boolean mayWait(ReplicaSet set) {
+    boolean holdsUpAStop =
+        set.steady() && set.seats().stream().map(Seat::disk).anyMatch(stopping::contains);
+    return !set.forced()
+        && !holdsUpAStop
+        && set.seats().size() <= set.lastWhole().size()
+        && set.absent().stream().allMatch(this::expectedBack)
+        && set.everySeat().stream().map(Seat::disk).noneMatch(givingUp::contains);
+  }
+
+  /** One that serves and has no seat was moved on purpose. */
+  private boolean expectedBack(Seat seat) {
+    return !seat.forgotten() && seat.replacement() == 0 && !serving.contains(seat.disk());
+  }
+}
