@@ -1,5 +1,6 @@
 package dev.allot.node.disk;
 
+import dev.allot.env.Loop;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -89,6 +90,7 @@ final class Session {
   private final class OpenSnapshot implements Store.Snapshot {
     private final Backend.Frozen rows;
     private long readAtMs = loop.nowMs();
+    private Loop.@Nullable Timer idle;
 
     OpenSnapshot(Backend.Frozen rows) {
       this.rows = rows;
@@ -108,13 +110,16 @@ final class Session {
 
     @Override
     public void close() {
+      if (idle != null) {
+        idle.cancel();
+      }
       fetcher.execute(() -> inBackground(rows::release));
     }
 
     void closeIfIdle() {
       long leftMs = readAtMs + MOST_IDLE_MS - loop.nowMs();
       if (leftMs > 0) {
-        loop.afterMs(leftMs, this::closeIfIdle);
+        idle = loop.afterMs(leftMs, this::closeIfIdle);
       } else {
         close();
       }

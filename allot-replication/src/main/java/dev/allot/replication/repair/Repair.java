@@ -129,6 +129,11 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
   }
 
   @Override
+  public boolean inBulk() {
+    return RepairSource.inBulk(term);
+  }
+
+  @Override
   public boolean over() {
     return cancelled || !term.live();
   }
@@ -246,18 +251,19 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
     term.send(source, new ShardMessage.FetchHistory(term.shard(), term.number(), from));
   }
 
-  /** A piece travels in order with the batches, so it normally finds the copy at its position. */
+  /** A piece travels in order with the batches, so it normally finds the copy at its position or past it. */
   void handle(ShardMessage.History piece) {
     if (request != null || !Arrays.equals(piece.from(), replica.cursor())) {
       return;
     }
-    if (piece.at().equals(replica.position()) && replica.state().exact()) {
-      replica.addHistory(piece.rows(), piece.next());
+    ReplicaState own = replica.state();
+    if (own.exact() && own.lineage().contains(piece.at())) {
+      replica.addHistory(piece.at().index(), piece.rows(), piece.next());
       if (replica.whole()) {
         onProgress.run();
       }
     }
-    term.afterSync(() -> term.site().pacer().answered(this));
+    term.afterSync(term.site().pacer().arrived(this));
   }
 
   private void ask(long from) {

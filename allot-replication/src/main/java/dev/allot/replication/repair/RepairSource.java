@@ -1,5 +1,7 @@
 package dev.allot.replication.repair;
 
+import dev.allot.replication.storage.GroupCommit;
+import dev.allot.replication.state.Position;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.env.Store;
@@ -86,14 +88,35 @@ public final class RepairSource {
     }
     byte[] end = replica.keys().endOfRows();
     int times = term.set().owner().equals(asker) ? TIMES_MORE_FOR_OWNER : 1;
-    List<Store.Row> found =
-        term.site().disk().scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES);
+    Position at = replica.position();
+    if (!inBulk(term)) {
+      GroupCommit disk = term.site().disk();
+      sendPiece(term, asker, request, at, disk.scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES));
+      return;
+    }
+    Store.Snapshot snapshot = term.site().disk().snapshot(request.from(), end);
+    snapshot.next(
+        times * HISTORY_BYTES,
+        found -> {
+          snapshot.close();
+          if (found != null && term.live()) {
+            sendPiece(term, asker, request, at, found);
+          }
+        });
+  }
+
+  /** Peers of level 6 take no piece that is older than their newest batch. */
+  static boolean inBulk(Term term) {
+    return term.view().level() >= 7;
+  }
+
+  private static void sendPiece(
+      Term term, PeerId asker, ShardMessage.FetchHistory request, Position at, List<Store.Row> found) {
     List<Mutation> rows = found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
     byte[] next = found.isEmpty() ? null : StoreKeys.following(found.getLast().key());
     term.send(
         asker,
-        new ShardMessage.History(
-            term.shard(), term.number(), replica.position(), request.from(), next, rows),
+        new ShardMessage.History(term.shard(), term.number(), at, request.from(), next, rows),
         RowBytes.of(rows));
   }
 }

@@ -34,7 +34,7 @@ public record Lineage(List<Position> starts, long last) {
     return new Position(starts.get(span).term(), index);
   }
 
-  boolean contains(Position position) {
+  public boolean contains(Position position) {
     long index = position.index();
     return floor().index() <= index && index <= last && at(index).equals(position);
   }

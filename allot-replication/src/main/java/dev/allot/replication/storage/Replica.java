@@ -1,5 +1,8 @@
 package dev.allot.replication.storage;
 
+import java.util.Arrays;
+import java.util.TreeSet;
+import java.util.Set;
 import com.google.common.collect.Comparators;
 import dev.allot.codec.Codec;
 import dev.allot.env.DiskException;
@@ -197,8 +200,16 @@ public final class Replica {
     disk.add(Mutation.deleteRange(keys.undoRecord(last), keys.undoRecord(fork)));
   }
 
-  public void addHistory(List<Mutation> rows, byte @Nullable [] next) {
-    disk.addAll(rows);
+  /** Takes rows as they were at an index of its lineage, but for those that have changed since. */
+  public void addHistory(long at, List<Mutation> rows, byte @Nullable [] next) {
+    Set<byte[]> changed = new TreeSet<>(Arrays::compareUnsigned);
+    for (long index = at + 1; index <= last; index++) {
+      undoRecord(index).overwritten().forEach(row -> changed.add(row.key()));
+    }
+    disk.addAll(
+        changed.isEmpty()
+            ? rows
+            : rows.stream().filter(row -> !changed.contains(row.key())).toList());
     cursor = next;
     storeHeader();
   }

@@ -1,19 +1,22 @@
 package dev.allot.replication.term;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.env.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets one piece of history at a time come to this peer, over all its shards, and rests after each
- * is synced. A busy disk or loop therefore slows the copy, and memory stays at one piece.
+ * Lets a window of pieces of history come to this peer, over all its shards. A piece counts from
+ * its request until a rest after its sync. The window shrinks when that takes long, so a busy disk,
+ * link or loop slows the copy.
  */
 public final class HistoryPacer {
   private static final long REST_MICROS = 1000;
   private static final long TIMEOUT_MS = 250;
+  private static final long PROMPT_MS = 20;
+  private static final int WIDEST_WINDOW = 8;
 
   /** A copy of a shard that is being repaired. */
   public interface Copy {
@@ -22,15 +25,29 @@ public final class HistoryPacer {
     /** Whether an owner cannot open its log until this history has arrived. */
     boolean urgent();
 
+    /** Whether its source reads pieces beside its loop, and so can be asked for many. */
+    boolean inBulk();
+
     void fetchHistory();
 
     void doubtSource();
   }
 
+  private final class Piece {
+    final Copy copy;
+    final long askedAtMs = loop.nowMs();
+    Loop.Timer timer = loop.afterMs(TIMEOUT_MS, () -> passOver(this));
+    boolean arrived;
+
+    Piece(Copy copy) {
+      this.copy = copy;
+    }
+  }
+
   private final Loop loop;
   private final Deque<Copy> waiting = new ArrayDeque<>();
-  private @Nullable Copy asked;
-  private Loop.@Nullable Timer timer;
+  private final List<Piece> pieces = new ArrayList<>();
+  private int window = 1;
 
   public HistoryPacer(Loop loop) {
     this.loop = loop;
@@ -38,54 +55,83 @@ public final class HistoryPacer {
 
   public void add(Copy copy) {
     waiting.addLast(copy);
-    if (timer == null || (asked != null && !asked.needsHistory())) {
-      askNext();
-    }
+    askNext();
   }
 
-  public void answered(Copy copy) {
-    if (copy.equals(asked)) {
-      asked = null;
-      requireNonNull(timer).cancel();
-      timer = loop.afterMicros(copy.urgent() ? 0 : REST_MICROS, this::askNext);
+  /** Returns what to run once the piece is synced. */
+  public Runnable arrived(Copy copy) {
+    Piece piece = askedFor(copy);
+    if (piece == null) {
+      return () -> {};
+    }
+    piece.arrived = true;
+    if (pieces.size() < window) {
+      askNext();
+    }
+    return () -> synced(piece);
+  }
+
+  private void synced(Piece piece) {
+    if (pieces.contains(piece)) {
+      boolean prompt = piece.copy.inBulk() && loop.nowMs() - piece.askedAtMs <= PROMPT_MS;
+      window = Math.clamp(window + (prompt ? 1 : -1), 1, WIDEST_WINDOW);
+      piece.timer.cancel();
+      piece.timer =
+          loop.afterMicros(
+              piece.copy.urgent() ? 0 : REST_MICROS,
+              () -> {
+                pieces.remove(piece);
+                askNext();
+              });
     }
   }
 
   /**
-   * A shard that cannot open goes first. Otherwise it stays with one shard until that is whole,
-   * which frees an earlier set the soonest.
+   * A shard that cannot open goes first. Otherwise it stays with the same shards until they are
+   * whole, which frees earlier sets the soonest.
    */
   private void askNext() {
     waiting.stream()
-        .filter(Copy::needsHistory)
-        .filter(Copy::urgent)
+        .filter(copy -> copy.needsHistory() && copy.urgent())
         .findFirst()
-        .ifPresent(this::moveToFront);
+        .ifPresent(
+            copy -> {
+              waiting.remove(copy);
+              waiting.addFirst(copy);
+            });
     askFirst();
   }
 
-  private void moveToFront(Copy copy) {
-    waiting.remove(copy);
-    waiting.addFirst(copy);
-  }
-
   private void askFirst() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
     waiting.removeIf(copy -> !copy.needsHistory());
-    asked = waiting.peekFirst();
-    if (asked != null) {
-      asked.fetchHistory();
-      timer = loop.afterMs(TIMEOUT_MS, this::passOver);
+    for (Piece piece : List.copyOf(pieces)) {
+      if (!piece.copy.needsHistory()) {
+        piece.timer.cancel();
+        pieces.remove(piece);
+      }
+    }
+    for (Copy copy : waiting) {
+      if (pieces.size() < window && askedFor(copy) == null) {
+        pieces.add(new Piece(copy));
+        copy.fetchHistory();
+      }
     }
   }
 
-  private void passOver() {
-    if (asked != null && waiting.remove(asked)) {
-      asked.doubtSource();
-      waiting.addLast(asked);
+  /** A shard's next piece starts where this one ends, so it has one request at a time. */
+  private @Nullable Piece askedFor(Copy copy) {
+    return pieces.stream()
+        .filter(piece -> piece.copy.equals(copy) && !piece.arrived)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void passOver(Piece piece) {
+    pieces.remove(piece);
+    window = 1;
+    if (waiting.remove(piece.copy)) {
+      piece.copy.doubtSource();
+      waiting.addLast(piece.copy);
     }
     askFirst();
   }
