@@ -90,7 +90,7 @@ enum Bug {
     }
     List<ReplicaSet> sets = real.shards().sets().stream().map(set -> distort(set, real)).toList();
     ShardTable shards = new ShardTable(sets, real.shards().sidelined());
-    return new FixedView(real.epoch(), ((FixedView) real).byId(), shards);
+    return new FixedView(real.epoch(), ((FixedView) real).byId(), shards, real.level());
   }
 
   private ReplicaSet distort(ReplicaSet set, View view) {

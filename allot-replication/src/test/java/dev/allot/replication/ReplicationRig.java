@@ -41,9 +41,13 @@ final class ReplicationRig implements Observer {
   }
 
   ReplicationRig(long seed, int machines, int shards, Bug bug, int zones) {
+    this(seed, machines, shards, bug, zones, 6);
+  }
+
+  ReplicationRig(long seed, int machines, int shards, Bug bug, int zones, int level) {
     this.zones = zones;
     this.world = new World(seed);
-    this.views = new Views(world);
+    this.views = new Views(world, level);
     this.random = world.forkRandom();
     this.bug = bug;
     this.histories = IntStream.range(0, shards).mapToObj(ShardHistory::new).toList();

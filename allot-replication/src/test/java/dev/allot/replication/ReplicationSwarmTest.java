@@ -45,6 +45,22 @@ class ReplicationSwarmTest {
                     .doesNotThrowAnyException());
   }
 
+  @Test
+  @Tag("sweep")
+  void bothHoldWhileSetsWaitForAbsentDisks() {
+    LongStream.range(0, SEEDS / 2)
+        .parallel()
+        .forEach(
+            seed -> {
+              assertThatCode(Storm.atLevelSeven(seed, Bug.NONE)::run)
+                  .as("seed %d", seed)
+                  .doesNotThrowAnyException();
+              assertThatCode(Storm.atLevelSeven(seed, Bug.NONE)::runWithTwoDeaths)
+                  .as("two deaths, seed %d", seed)
+                  .doesNotThrowAnyException();
+            });
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2763, 8311, 15396})
   void aSeedThatOnceFailedPasses(long seed) {

@@ -66,22 +66,27 @@ final class Storm {
 
   /** Without the last kinds of fault, which would change what the recorded seeds draw. */
   Storm(long seed, Bug bug) {
-    this(seed, bug, EnumSet.range(Fault.CRASH, Fault.SLOW_DISK), 0);
+    this(seed, bug, EnumSet.range(Fault.CRASH, Fault.SLOW_DISK), 0, 6);
   }
 
   static Storm withEveryFault(long seed, Bug bug) {
-    return new Storm(seed, bug, EnumSet.range(Fault.CRASH, Fault.OWNER_FAILS_UNSYNCED), 0);
+    return new Storm(seed, bug, EnumSet.range(Fault.CRASH, Fault.OWNER_FAILS_UNSYNCED), 0, 6);
   }
 
   /** Its sets have five seats, and fewer while a zone or several peers are away. */
   static Storm inThreeZones(long seed, Bug bug) {
-    return new Storm(seed, bug, EnumSet.allOf(Fault.class), 3);
+    return new Storm(seed, bug, EnumSet.allOf(Fault.class), 3, 6);
   }
 
-  private Storm(long seed, Bug bug, Set<Fault> kinds, int zones) {
+  /** Sets wait for absent disks, and history is read from snapshots. */
+  static Storm atLevelSeven(long seed, Bug bug) {
+    return new Storm(seed, bug, EnumSet.allOf(Fault.class), seed % 2 == 0 ? 0 : 3, 7);
+  }
+
+  private Storm(long seed, Bug bug, Set<Fault> kinds, int zones, int level) {
     random = new SplittableRandom(seed);
     shards = random.nextInt(1, 5);
-    rig = new ReplicationRig(seed, zones + random.nextInt(3, 8), shards, bug, zones);
+    rig = new ReplicationRig(seed, zones + random.nextInt(3, 8), shards, bug, zones, level);
     world = rig.world();
     kinds.stream().filter(_ -> random.nextBoolean()).forEach(faults::add);
     faults.add(Fault.CRASH);
@@ -134,7 +139,8 @@ final class Storm {
       rig.kill(anyOf(rig.machinesOf(0).stream().filter(Machine::running).toList()));
     }
     heal();
-    rig.awaitHealthy(HEALING_MS);
+    long graceMs = rig.views().current().level() >= 7 ? ReplicaSet.GRACE_PERIOD.toMillis() : 0;
+    rig.awaitHealthy(graceMs + HEALING_MS);
     demandCommits();
   }
 

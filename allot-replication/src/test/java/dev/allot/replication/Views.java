@@ -24,6 +24,7 @@ final class Views {
   private static final long DECISION_MICROS = 3000;
 
   private final World world;
+  private final int level;
   private final SplittableRandom random;
   private final SortedMap<PeerId, Member> members = new TreeMap<>();
   private final Map<PeerId, RigHost> hosts = new TreeMap<>();
@@ -32,7 +33,8 @@ final class Views {
   private boolean deciding;
   private boolean unreliable;
 
-  Views(World world) {
+  Views(World world, int level) {
+    this.level = level;
     this.world = world;
     this.random = world.forkRandom();
   }
@@ -51,7 +53,7 @@ final class Views {
 
   /** As a forced recovery of membership may: an old table, in a new epoch. */
   void rollBackTo(ShardTable old) {
-    view = new FixedView(current().epoch(), current().byId(), old);
+    view = new FixedView(current().epoch(), current().byId(), old, level);
   }
 
   /** Admits an incarnation in place of any other at its address. */
@@ -95,7 +97,7 @@ final class Views {
     deciding = false;
     FixedView last = current();
     long epoch = last.epoch() + 1;
-    ShardTable next = ShardPlanner.next(last.shards(), members.values(), proposals, epoch, last.level());
+    ShardTable next = ShardPlanner.next(last.shards(), members.values(), proposals, epoch, level);
     proposals.clear();
     if (!next.equals(last.shards()) || !members.equals(last.byId())) {
       publish(epoch, next);
@@ -103,7 +105,7 @@ final class Views {
   }
 
   private void publish(long epoch, ShardTable shards) {
-    FixedView decided = new FixedView(epoch, new TreeMap<>(members), shards);
+    FixedView decided = new FixedView(epoch, new TreeMap<>(members), shards, level);
     view = decided;
     hosts.keySet().retainAll(members.keySet());
     hosts.values().forEach(host -> world.afterMicros(delayMicros(), () -> host.learn(decided)));

@@ -35,7 +35,7 @@ final class Operator {
   private static final long PAUSE_MS = 5_000;
   private static final int RESUME_TRIES = 30;
   private static final Pattern ADVICE_ON_A_STOP =
-      Pattern.compile("stable peers would run; [^`]*`allot forget (\\w+)`");
+      Pattern.compile("(?:stable peers would run; |if its disk is lost, )[^`]*`allot forget (\\w+)`");
 
   private final SimulatedPool pool;
   private final ViewCheck views;
@@ -53,7 +53,10 @@ final class Operator {
     pool.world().watch(pauses);
   }
 
-  /** Whether the members are exactly the running peers, and every shard is whole on them. */
+  /**
+   * Whether the members are exactly the running peers, and every shard is whole on them or lacks
+   * only disks that are gone for good. Later faults then strike during the wait for those.
+   */
   boolean poolIsWhole() {
     View view = views.latest();
     return view.members().size() == pool.hosts().size()
@@ -61,8 +64,11 @@ final class Operator {
         && view.shards().sets().stream().allMatch(set -> isWhole(set, view));
   }
 
-  private static boolean isWhole(ReplicaSet set, View view) {
-    return set.whole() && set.replicas().stream().allMatch(id -> view.member(id) != null);
+  private boolean isWhole(ReplicaSet set, View view) {
+    boolean awaitsOnlyTheLost =
+        set.steady()
+            && set.awaited().stream().noneMatch(seat -> inService(Member.diskName(seat.disk())));
+    return (set.whole() || awaitsOnlyTheLost) && set.replicas().stream().allMatch(id -> view.member(id) != null);
   }
 
   private static boolean isUp(SimulatedHost host, View view) {

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 enum RepairEnding {
   STOP_BEHIND_A_SPLIT(0.05),
   TWO_REFOUNDS(0.05),
+  ABSENCE(0.1),
   WEARING_DOWN(0.1);
 
   private final double chance;

@@ -306,6 +306,10 @@ public final class Trial {
     } else if (LongRuns.drawnBy(seed)) {
       outliveSilences();
     } else if (pool.stableHosts().size() <= Repairs.MOST_PEERS) {
+      if (RepairEnding.ABSENCE.drawnBy(seed) && views.latest().level() >= 7) {
+        Dice own = new Dice(new SplittableRandom(Long.rotateLeft(seed, 17)));
+        plan(new LongAbsence(pool, views, operator, teams, faults, own, log)::play);
+      }
       if (RepairEnding.STOP_BEHIND_A_SPLIT.drawnBy(seed)) {
         plan(stops::askBehindASplit);
       }

@@ -29,6 +29,24 @@ enum PlantedBug {
       "member.id().equals(seat.id())",
       "member.disk() == seat.disk()",
       Promise.DURABILITY),
+  WAIT_THROUGH_A_SECOND_FAILURE(
+      "view/ReplicaSet",
+      "filter(Seat::whole).count() >= COPIES",
+      "filter(Seat::whole).count() >= 1",
+      Promise.DURABILITY),
+  WAIT_FOR_EVER(
+      "replication/host/GraceClock", "if (!set.inGrace()) {", "if (true) {", Promise.PROGRESS),
+  FORGET_AN_ABSENT_DISK(
+      "replication/log/OwnedLog",
+      "awaiting = !term.set().awaited().isEmpty();",
+      "",
+      Promise.PROGRESS),
+  KEEP_THE_STAND_IN(
+      "view/plan/ReplicaPlacement", "regain(draft, kept);", "false;", Promise.PROGRESS),
+  TRIM_WHAT_THE_ABSENT_NEED(
+      "replication/host/Duty", "&& term.set().whole()) {", ") {", Promise.PROGRESS),
+  OVERWRITE_A_NEW_ROW_WITH_HISTORY(
+      "replication/storage/Replica", "changed.add(row.key())", "{}", Promise.DURABILITY),
   MISSTATE_AN_OLD_ROW("shard/result/Results", "task.row(),", "null,", Promise.DURABILITY),
   RECLAIM_FROM_A_SUSPECT(
       "shard/claim/Claims",
@@ -282,6 +300,8 @@ enum PlantedBug {
           KILL_A_RUN_IN_AN_OUTAGE,
           KEEP_A_RUN_FROZEN_FOR_EVER ->
           LongRuns.drawnBy(seed);
+      case WAIT_THROUGH_A_SECOND_FAILURE, WAIT_FOR_EVER, TRIM_WHAT_THE_ABSENT_NEED ->
+          RepairEnding.ABSENCE.drawnBy(seed);
       default -> true;
     };
   }
