@@ -1815,7 +1815,7 @@ components:
         troubles: {type: array, items: {$ref: "#/components/schemas/PoolStatus.Trouble"}}
         slots_open: {type: integer, description: Those of the peers that take new tasks. Left out if this peer is cut off.}
         upgrade: {type: string, description: What is left to do of an unfinished upgrade.}
-        risks: {type: array, items: {type: string}, description: "The zones whose loss would stop the pool, the votes that stopped peers keep, and what to do about them."}
+        risks: {type: array, items: {type: string}, description: "The absent peers whose disks the shards wait for, the zones whose loss would stop the pool, the votes that stopped peers keep, and what to do about them."}
         unavailable:
           type: array
           items: {$ref: "#/components/schemas/Peers.Peer"}

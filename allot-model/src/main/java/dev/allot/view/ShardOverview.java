@@ -114,7 +114,6 @@ public record ShardOverview(View view) {
       sentences.add("The " + describe(disk) + ". " + effectOf(disk));
     }
     copiesMissing().ifPresent(sentences::add);
-    sentences.addAll(absences());
     shardsByCause.forEach(
         (cause, shards) -> {
           String subject = shards.size() == 1 ? "Shard " : "Each of shards ";
@@ -123,7 +122,8 @@ public record ShardOverview(View view) {
     return sentences;
   }
 
-  private List<String> absences() {
+  /** One sentence for each disk that shards wait for. They serve meanwhile, so nothing is stuck. */
+  public List<String> absences() {
     return sets()
         .flatMap(set -> set.awaited().stream())
         .collect(Collectors.groupingBy(Seat::disk, TreeMap::new, Collectors.toList()))
@@ -131,7 +131,7 @@ public record ShardOverview(View view) {
         .stream()
         .map(
             seats ->
-                "%s is away, and %d of the shards wait for its disk for up to %d minutes before they are copied elsewhere. Each is on 3 other disks. Start that peer, or if its disk is lost, run `allot forget %s`."
+                "%s is away, and %d of the shards wait for its disk for up to %d minutes before they are copied elsewhere. Each is on at least 3 other disks. Start that peer, or if its disk is lost, run `allot forget %s`."
                     .formatted(
                         view.nameOf(seats.getFirst()),
                         seats.size(),

@@ -1,5 +1,6 @@
 package dev.allot.replication;
 
+import dev.allot.view.ShardOverview;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
@@ -49,7 +50,7 @@ class AbsentPeerTest implements Observer {
     rig.views().remove(rig.host(away).id());
     rig.world().runForMs(60_000);
     assertThat(rig.set(0).steady()).isTrue();
-    assertThat(rig.host(rig.machinesOf(0).getFirst()).replicas().waitingFor())
+    assertThat(new ShardOverview(rig.views().current()).absences())
         .singleElement()
         .asString()
         .contains("is away", "allot forget " + Member.diskName(rig.host(away).member().disk()));

@@ -148,7 +148,8 @@ public final class StatusReader {
   private static List<String> risksOf(View view) {
     return view.isExcerpt()
         ? List.of()
-        : Stream.concat(
+        : Streams.concat(
+                new ShardOverview(view).absences().stream(),
                 PoolRisks.of(view.roster().stable(), view.voters(), view.shards()).stream(),
                 workersWithTheKey(view))
             .toList();

@@ -1,5 +1,6 @@
 package dev.allot.sim.swarm;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -119,7 +120,7 @@ final class Operator {
 
   /** In a pool whose machines all run, a disk for which a stop waits is a replaced machine's. */
   void forgetDisksThatHoldAStop() {
-    complaints().stream()
+    Stream.concat(complaints().stream(), risksIfKnown().stream())
         .flatMap(complaint -> ADVICE_ON_A_STOP.matcher(complaint).results())
         .map(advice -> advice.group(1))
         .distinct()
@@ -129,6 +130,12 @@ final class Operator {
                   !inService(disk), "a stop waits for the disk %s, which is not lost", disk);
               forget(hostToRead(), disk);
             });
+  }
+
+  private List<String> risksIfKnown() {
+    return this.<PoolStatus>ask(hostToRead(), PoolApi::status)
+        .map(PoolStatus::risks)
+        .orElse(List.of());
   }
 
   private boolean inService(String disk) {
