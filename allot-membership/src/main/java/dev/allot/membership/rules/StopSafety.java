@@ -1,5 +1,6 @@
 package dev.allot.membership.rules;
 
+import dev.allot.view.PlannedStop;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -142,13 +143,21 @@ public final class StopSafety {
         : Optional.empty();
   }
 
-  private static Optional<String> copying(List<ReplicaSet> sets, Predicate<PeerId> stays) {
-    Predicate<ReplicaSet> keepsThree =
-        set ->
-            set.seats().stream().filter(seat -> seat.whole() && stays.test(seat.id())).count()
-                >= ReplicaSet.COPIES;
-    return sets.stream().allMatch(set -> set.whole() || (set.steady() && keepsThree.test(set)))
+  private Optional<String> copying(List<ReplicaSet> sets, Predicate<PeerId> stays) {
+    return sets.stream().allMatch(set -> set.whole() || (set.steady() && !worthWaiting(set, stays)))
         ? Optional.empty()
         : Optional.of("some shards do not have all their copies yet");
+  }
+
+  /**
+   * A stop that leaves fewer than three seats with the history has it copied before the peer exits.
+   * A peer that restarts is back sooner than that.
+   */
+  private boolean worthWaiting(ReplicaSet set, Predicate<PeerId> stays) {
+    return set.seats().stream().filter(seat -> seat.whole() && stays.test(seat.id())).count()
+            < ReplicaSet.COPIES
+        && away.stream()
+            .filter(peer -> peer.plannedStop().is(PlannedStop.Kind.RESTART))
+            .anyMatch(peer -> set.awaited().stream().anyMatch(seat -> seat.answeredBy(peer)));
   }
 }

@@ -87,9 +87,9 @@ class RepairStoriesTest {
     Stage stage = poolOf(peers(4, 1));
     shutDown(stage, 3);
     assertThat(stage.call(PoolApi::status).risks())
-        .singleElement()
-        .asString()
-        .contains("m3", "one more peer", "allot forget");
+        .satisfiesExactly(
+            copies -> assertThat(copies).contains("m3", "is away", "allot forget"),
+            votes -> assertThat(votes).contains("m3", "one more peer", "allot forget"));
   }
 
   @ParameterizedTest
