@@ -163,7 +163,7 @@ public final class ShardMetrics {
     return new ShardReadings(
         state.shard,
         serving.getAsBoolean(),
-        view.shards().set(state.shard).whole(),
+        view.shards().set(state.shard).whole() || view.shards().set(state.shard).steady(),
         state.fencedEpoch,
         heldMs,
         heldByRemovedMs,
