@@ -127,6 +127,22 @@ class AbsentPeerTest implements Observer {
   }
 
   @Test
+  void aFlappingPeerDoesNotGrowTheViewWithoutEnd() {
+    ReplicationRig rig = poolWithHistory(6, 3, 1);
+    List<Machine> first = rig.machinesOf(0);
+    rig.kill(first.getLast());
+
+    for (int flaps = 0; flaps < 50; flaps++) {
+      rig.world().runForMs(100);
+      assertThat(rig.set(0).earlier()).hasSizeLessThan(36);
+      rig.kill(first.get(1));
+      rig.start(first.get(1));
+    }
+
+    rig.awaitHealthy(1000);
+  }
+
+  @Test
   void aSecondFailureStartsTheCopy() {
     ReplicationRig rig = poolWithHistory(6, 0, 1);
     List<Machine> first = rig.machinesOf(0);

@@ -16,6 +16,9 @@ import java.util.Set;
 final class Absences {
   private static final int FROM_LEVEL = 7;
 
+  /** A set lists its earlier ones until it is whole, and every view carries them. */
+  private static final int MOST_TERMS = 32;
+
   private final Set<Long> serving = new HashSet<>();
   private final Set<Long> stopping = new HashSet<>();
 
@@ -51,6 +54,7 @@ final class Absences {
         set.steady() && set.seats().stream().map(Seat::disk).anyMatch(stopping::contains);
     return !set.forced()
         && !holdsUpAStop
+        && set.earlier().size() <= MOST_TERMS
         && set.seats().size() <= set.lastWhole().size()
         && set.absent().stream().allMatch(this::expectedBack)
         && set.everySeat().stream().map(Seat::disk).noneMatch(givingUp::contains);

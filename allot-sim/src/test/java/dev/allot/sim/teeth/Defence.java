@@ -45,7 +45,7 @@ enum Defence {
       new Patch(
           "replication/repair/Repair",
           "term.site().pacer().add(this);",
-          "replica.addHistory(List.of(), null);")),
+          "replica.addHistory(replica.last(), List.of(), null);")),
   /** A shard that has seen no decree for 90 s, which takes a split, mints a round for itself. */
   MINT_BY_DECREE(
       Ordeal.SPLIT,
