@@ -49,6 +49,11 @@ final class Absences {
     return planned.inGrace() && !mayWait(planned) ? planned.with(Grace.OVER) : planned;
   }
 
+  /** Whether seats have changed hands that are to change back, or have only just done so. */
+  static boolean displaced(ReplicaSet set) {
+    return set.inGrace() && (!set.absent().isEmpty() || set.seats().stream().anyMatch(set::mayLag));
+  }
+
   private boolean mayWait(ReplicaSet set) {
     boolean holdsUpAStop =
         set.steady() && set.seats().stream().map(Seat::disk).anyMatch(stopping::contains);

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
  *
  * <p>A replica that cannot serve is replaced at once. Every other move waits until its set is
  * whole, swaps one replica, and happens only if it spreads the duties better. None happens while a
- * set is in its grace period, as the load is then uneven only until the absent are back.
+ * set waits for an absent disk, as the load is uneven only until that is back.
  */
 public final class ShardPlanner {
   private final long epoch;
@@ -133,7 +133,7 @@ public final class ShardPlanner {
 
   private List<ReplicaSet> plan() {
     drafts.forEach(placement::repair);
-    boolean awaiting = drafts.stream().map(this::finish).anyMatch(ReplicaSet::inGrace);
+    boolean awaiting = drafts.stream().map(this::finish).anyMatch(Absences::displaced);
     new Ownership(drafts, movable(), succession).introduce();
     // In order of reversed bits, so that a newcomer's shards are far apart and serve many lanes.
     movable().stream()
