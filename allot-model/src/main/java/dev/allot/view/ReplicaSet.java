@@ -1,11 +1,11 @@
 package dev.allot.view;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Since;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -195,11 +195,13 @@ public record ReplicaSet(
   }
 
   public ReplicaSet waitingFor(@Nullable String reason) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, reason, quarantine, bestDisks, grace);
+    return new ReplicaSet(
+        term, seats, earlier, wholeTerm, forced, reason, quarantine, bestDisks, grace);
   }
 
   public ReplicaSet withBestOn(List<Long> disks) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, quarantine, disks, grace);
+    return new ReplicaSet(
+        term, seats, earlier, wholeTerm, forced, waiting, quarantine, disks, grace);
   }
 
   public ReplicaSet with(Grace next) {
@@ -227,6 +229,7 @@ public record ReplicaSet(
   }
 
   public ReplicaSet quarantinedBy(@Nullable String error) {
-    return new ReplicaSet(term, seats, earlier, wholeTerm, forced, waiting, error, bestDisks, grace);
+    return new ReplicaSet(
+        term, seats, earlier, wholeTerm, forced, waiting, error, bestDisks, grace);
   }
 }

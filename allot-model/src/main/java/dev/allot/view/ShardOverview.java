@@ -1,7 +1,5 @@
 package dev.allot.view;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -14,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

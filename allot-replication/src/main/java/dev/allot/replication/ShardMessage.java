@@ -1,7 +1,7 @@
 package dev.allot.replication;
 
-import dev.allot.api.Since;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.Since;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.replication.state.Lapses;

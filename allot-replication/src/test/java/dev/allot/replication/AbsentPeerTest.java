@@ -1,6 +1,5 @@
 package dev.allot.replication;
 
-import dev.allot.view.ShardOverview;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
@@ -13,6 +12,7 @@ import dev.allot.testkit.Observer;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
+import dev.allot.view.ShardOverview;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

@@ -15,7 +15,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A view with only what replication reads. */
-record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards, int level) implements View {
+record FixedView(long epoch, SortedMap<PeerId, Member> byId, ShardTable shards, int level)
+    implements View {
   private static final PoolConfig CONFIG =
       PoolConfig.founding(
           new Lanes(Map.of("a", Lanes.Node.of(1))), "", 1, 1, 5, new SplittableRandom(1));

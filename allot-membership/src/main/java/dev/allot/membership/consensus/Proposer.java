@@ -177,7 +177,10 @@ public final class Proposer implements PaxosRound.Question {
           Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ProbationChange change) ->
           change.stage() == Member.Probation.SILENT ? 0 : Math.max(GATHER_MS, spacingLeftMs());
-      case Amend(ShardAmendment.Whole _), Amend(ShardAmendment.Steady _), Amend(ShardAmendment.EndGrace _) -> Math.max(GATHER_COPIES_MS, spacingLeftMs());
+      case Amend(ShardAmendment.Whole _),
+          Amend(ShardAmendment.Steady _),
+          Amend(ShardAmendment.EndGrace _) ->
+          Math.max(GATHER_COPIES_MS, spacingLeftMs());
       case Plea _, Resignation _, Amend _ -> spacingLeftMs();
     };
   }

@@ -32,7 +32,9 @@ public record LeaveRules(AgreedView view) {
 
   /** A suspect may yet be restored, so it is waited for. */
   private boolean handedOver(ReplicaSet set, Member member) {
-    return set.steady() ? !set.seated(member.id()) : set.whole() && heirs().limit(ReplicaSet.COPIES).allMatch(heir -> set.seated(heir.id()));
+    return set.steady()
+        ? !set.seated(member.id())
+        : set.whole() && heirs().limit(ReplicaSet.COPIES).allMatch(heir -> set.seated(heir.id()));
   }
 
   /** Whether the pool cannot work without the members that are stopping, or have just stopped. */

@@ -240,7 +240,9 @@ public final class StopGrants {
       }
     }
     return view.shards().sets().stream()
-            .allMatch(set -> set.whole() || set.steady() || shards.tooFew(set) || shards.needsOperator(set))
+            .allMatch(
+                set ->
+                    set.whole() || set.steady() || shards.tooFew(set) || shards.needsOperator(set))
         ? Optional.empty()
         : Optional.of("some shards do not have all their copies yet");
   }

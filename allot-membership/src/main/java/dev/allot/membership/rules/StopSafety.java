@@ -1,6 +1,5 @@
 package dev.allot.membership.rules;
 
-import dev.allot.view.PlannedStop;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -8,6 +7,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import dev.allot.view.Zones;

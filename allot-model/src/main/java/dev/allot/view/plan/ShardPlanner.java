@@ -101,7 +101,8 @@ public final class ShardPlanner {
             .filter(disk -> disk.getValue() != Room.AMPLE && !gone.test(disk.getKey()))
             .map(disk -> new ShardTable.TightDisk(disk.getKey(), disk.getValue()))
             .toList();
-    List<ReplicaSet> sets = new ShardPlanner(drafts, members, sidelined, rooms, newEpoch, level).plan();
+    List<ReplicaSet> sets =
+        new ShardPlanner(drafts, members, sidelined, rooms, newEpoch, level).plan();
     ShardTable next = new ShardTable(sets, List.copyOf(sidelined), tightDisks);
     return next.equals(previous) ? previous : next;
   }

@@ -171,7 +171,8 @@ class ShardPlannerTest {
     grow(3, 1, 1);
     mark(table.set(0).owner(), Member.State.SUSPECT);
 
-    assertThat(ShardPlanner.next(table, members, List.of(), epoch + 1, Release.OWN.highestLevel())).isSameAs(table);
+    assertThat(ShardPlanner.next(table, members, List.of(), epoch + 1, Release.OWN.highestLevel()))
+        .isSameAs(table);
   }
 
   @Test
@@ -185,7 +186,8 @@ class ShardPlannerTest {
             new ShardAmendment.Whole(SHARDS, term),
             new ShardAmendment.Whole(0, term));
 
-    assertThat(ShardPlanner.next(table, members, amendments, epoch + 1, Release.OWN.highestLevel())).isSameAs(table);
+    assertThat(ShardPlanner.next(table, members, amendments, epoch + 1, Release.OWN.highestLevel()))
+        .isSameAs(table);
   }
 
   /** For each run of that many shards, also those that wrap around, how many owners it has. */

@@ -1,7 +1,7 @@
 package dev.allot.node.disk;
 
-import dev.allot.env.Loop;
 import dev.allot.env.DiskException;
+import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
 import dev.allot.env.Store;

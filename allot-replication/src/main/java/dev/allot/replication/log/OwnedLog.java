@@ -1,6 +1,5 @@
 package dev.allot.replication.log;
 
-import java.util.stream.IntStream;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Network;
@@ -26,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

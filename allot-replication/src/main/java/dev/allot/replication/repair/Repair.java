@@ -251,7 +251,10 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
     term.send(source, new ShardMessage.FetchHistory(term.shard(), term.number(), from));
   }
 
-  /** A piece travels in order with the batches, so it normally finds the copy at its position or past it. */
+  /**
+   * A piece travels in order with the batches, so it normally finds the copy at its position or
+   * past it.
+   */
   void handle(ShardMessage.History piece) {
     if (request != null || !Arrays.equals(piece.from(), replica.cursor())) {
       return;

@@ -1,14 +1,14 @@
 package dev.allot.replication.repair;
 
-import dev.allot.replication.storage.GroupCommit;
-import dev.allot.replication.state.Position;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.env.Store;
 import dev.allot.replication.ShardMessage;
+import dev.allot.replication.state.Position;
 import dev.allot.replication.state.ReplicaState;
 import dev.allot.replication.state.RowBytes;
 import dev.allot.replication.state.UndoRecord;
+import dev.allot.replication.storage.GroupCommit;
 import dev.allot.replication.storage.Replica;
 import dev.allot.replication.storage.StoreKeys;
 import dev.allot.replication.term.Term;
@@ -91,7 +91,12 @@ public final class RepairSource {
     Position at = replica.position();
     if (!inBulk(term)) {
       GroupCommit disk = term.site().disk();
-      sendPiece(term, asker, request, at, disk.scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES));
+      sendPiece(
+          term,
+          asker,
+          request,
+          at,
+          disk.scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES));
       return;
     }
     Store.Snapshot snapshot = term.site().disk().snapshot(request.from(), end);
@@ -111,7 +116,11 @@ public final class RepairSource {
   }
 
   private static void sendPiece(
-      Term term, PeerId asker, ShardMessage.FetchHistory request, Position at, List<Store.Row> found) {
+      Term term,
+      PeerId asker,
+      ShardMessage.FetchHistory request,
+      Position at,
+      List<Store.Row> found) {
     List<Mutation> rows = found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
     byte[] next = found.isEmpty() ? null : StoreKeys.following(found.getLast().key());
     term.send(

@@ -1,8 +1,5 @@
 package dev.allot.replication.storage;
 
-import java.util.Arrays;
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.common.collect.Comparators;
 import dev.allot.codec.Codec;
 import dev.allot.env.DiskException;
@@ -16,7 +13,10 @@ import dev.allot.replication.state.ReplicaState;
 import dev.allot.replication.state.UndoRecord;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -15,6 +15,8 @@ import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,15 +48,17 @@ record LongAbsence(
     pool.world().runForMs(CALM_MS);
     boolean calm = allWhole() && views.latest().shards().sidelined().isEmpty();
     List<Set<ByteBuffer>> history = shards().mapToObj(this::ownersKeys).toList();
+    int busiest = history.indexOf(Collections.max(history, Comparator.comparingInt(Set::size)));
     List<SimulatedHost> others = new ArrayList<>(pool.stableHosts());
-    SimulatedHost first = hostOf(dice.oneOf(set(0).seats()));
+    SimulatedHost first = hostOf(dice.oneOf(set(busiest).seats()));
     others.remove(first);
     Set<Integer> lostCopies = watchCopiesOf(first.machine());
 
     Runnable comeBack = sendAway(first);
     workAndWait(dice.logBetween(3000, LONGEST_ABSENCE_MS));
-    if (others.size() >= 4 && dice.chance(0.4) && hasAVoteToSpare()) {
-      SimulatedHost second = hostOf(dice.oneOf(set(0).seats()));
+    if (others.size() >= 4 && dice.chance(0.5) && hasAVoteToSpare()) {
+      SimulatedHost second =
+          hostOf(dice.oneOf(set(busiest).seats().stream().filter(Seat::whole).toList()));
       Runnable secondBack = second.equals(first) ? () -> {} : sendAway(second);
       workAndWait(dice.logBetween(3000, 30_000));
       List<Machine> absent = List.of(first.machine(), second.machine());
@@ -145,7 +149,8 @@ record LongAbsence(
     needed.retainAll(ownersKeys(shard));
     return pool.stableHosts().stream()
             .map(SimulatedHost::machine)
-            .filter(machine -> !absent.contains(machine) && keys(machine, shard).containsAll(needed))
+            .filter(
+                machine -> !absent.contains(machine) && keys(machine, shard).containsAll(needed))
             .count()
         >= ReplicaSet.COPIES;
   }

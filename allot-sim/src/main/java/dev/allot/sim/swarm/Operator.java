@@ -1,6 +1,5 @@
 package dev.allot.sim.swarm;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Watches a pool recover, and gives the operator's word when the pool asks for it. */
 final class Operator {
@@ -36,7 +36,8 @@ final class Operator {
   private static final long PAUSE_MS = 5_000;
   private static final int RESUME_TRIES = 30;
   private static final Pattern ADVICE_ON_A_STOP =
-      Pattern.compile("(?:stable peers would run; |if its disk is lost, )[^`]*`allot forget (\\w+)`");
+      Pattern.compile(
+          "(?:stable peers would run; |if its disk is lost, )[^`]*`allot forget (\\w+)`");
 
   private final SimulatedPool pool;
   private final ViewCheck views;
@@ -69,7 +70,8 @@ final class Operator {
     boolean awaitsOnlyTheLost =
         set.steady()
             && set.awaited().stream().noneMatch(seat -> inService(Member.diskName(seat.disk())));
-    return (set.whole() || awaitsOnlyTheLost) && set.replicas().stream().allMatch(id -> view.member(id) != null);
+    return (set.whole() || awaitsOnlyTheLost)
+        && set.replicas().stream().allMatch(id -> view.member(id) != null);
   }
 
   private static boolean isUp(SimulatedHost host, View view) {

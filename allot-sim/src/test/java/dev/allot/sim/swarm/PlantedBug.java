@@ -44,7 +44,10 @@ enum PlantedBug {
   KEEP_THE_STAND_IN(
       "view/plan/ReplicaPlacement", "regain(draft, kept);", "false;", Promise.PROGRESS),
   TRIM_WHAT_THE_ABSENT_NEED(
-      "replication/host/Duty", "&& term.set().whole()) {", ") {", Promise.PROGRESS),
+      "replication/log/OwnedLog",
+      "if (term.set().whole()) {",
+      "local.trimUpTo(everywhere); if (false) {",
+      Promise.PROGRESS),
   OVERWRITE_A_NEW_ROW_WITH_HISTORY(
       "replication/storage/Replica", "changed.add(row.key())", "{}", Promise.DURABILITY),
   MISSTATE_AN_OLD_ROW("shard/result/Results", "task.row(),", "null,", Promise.DURABILITY),
@@ -300,7 +303,11 @@ enum PlantedBug {
           KILL_A_RUN_IN_AN_OUTAGE,
           KEEP_A_RUN_FROZEN_FOR_EVER ->
           LongRuns.drawnBy(seed);
-      case WAIT_THROUGH_A_SECOND_FAILURE, WAIT_FOR_EVER, TRIM_WHAT_THE_ABSENT_NEED ->
+      case WAIT_THROUGH_A_SECOND_FAILURE,
+          FORGET_AN_ABSENT_DISK,
+          KEEP_THE_STAND_IN,
+          WAIT_FOR_EVER,
+          TRIM_WHAT_THE_ABSENT_NEED ->
           RepairEnding.ABSENCE.drawnBy(seed);
       default -> true;
     };
