@@ -1,0 +1,62 @@
+# A stable peer that is away keeps its copies
+
+## The problem
+
+The planner replaced a suspect at once, its stand-ins copied every shard, and the peer deleted its own sound copies when it returned. The planner then evened the load out by copying them back. A pause of 5 s moved 315 MB in a pool of six with 600,000 tasks, and 60 s away moved 373 to 418 MB. The cost went with what the pool had kept, and not with what the peer had missed.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep the seat, and move only ownership | Only reasoned. A set of four then has no spare, and a zone's loss stops shards. |
+| A new kind of seat, and a list of absent disks that pins undo records | Only reasoned. Sealing, trimming and the dropping of copies would each need a new rule. |
+| **Leave the set not whole, and only put off the copy** | Chosen. |
+| Wait only if the shard is large | Only reasoned. The peer would lose its small shards, and the planner would make up for those with any shards, large ones too. |
+
+A set that is not whole already keeps its undo records and its earlier disks, and recovery can already join one disk's history to another's new writes. So the wait is a delay that the protocol has always had to survive. What is new is one field, `ReplicaSet.grace`, and the return of a seat.
+
+## What reading the code changed
+
+- **The first rule began the wait when a whole set lost a seat.** But a silent owner is replaced before it is suspect, and that term never becomes whole. So a grace period begins with any change of a whole set that moves no disk on purpose.
+- **A second failure first ended the wait for good.** Two pauses that overlap would then cost a full copy. Now the stand-ins copy only while fewer than three seats have the history.
+- **The planner must stand still.** Stand-ins make the load uneven, and sets that had lost nothing would have been moved to even it out, and then moved back.
+- **A stopping peer waited for its sets to be whole,** which would now be ten minutes. It waits for `STEADY`, which the owner proposes once it has seen three full copies in the new term.
+- **A returning peer patches two shards at a time,** and owners would have sidelined it after 5 s for the others. It now tells them that it is queued.
+- **Every view carries a set's earlier terms.** A flapping peer would have grown those for ten minutes, so 32 terms end the wait.
+
+Two guesses were wrong in tests. We made every planned stop wait for an absent disk, and a story showed an operator's stop held up by a machine that had lost its power. Only a peer that is restarting is worth that now. And the status first listed the wait as stuck, which `docs/recovery.md` tells an operator to act on. It is a risk line.
+
+## What holds
+
+While one peer of a set of four is away, each new batch is on three disks, and the history is on three running disks and the absent one. So any two further crashes lose nothing. After a second failure the history is on two running disks and two absent ones, until it is copied. Before this change that state needed two failures within one copy's time. Now they may be ten minutes apart. With five seats it takes a third failure.
+
+## Checks
+
+`model/away.pml` has sets of four, two departures, and any two disks emptied or rolled back. It holds in 14.8 million states, and catches six planted variants. MODEL5 Six disks with three departures did not finish in 300 s. The model has no abandoned batches, which `seal.pml` covers, and lets a seat be patched from any listed disk, which the code does only in a recovery.
+
+A tenth of the swarm's seeds end with `LongAbsence`, in four to nine peers: 3 s to 8 minutes or for good, by pause, cut, crash, power loss or SIGTERM, and up to half with a second failure. It judges by the rows on the disks. It catches six planted bugs, the slowest at seed 251. Trimming by age could not be planted there, as it takes as long as the grace period.
+
+## Measured
+
+Real peers on loopback, all on four cores of a busy machine, with 600,000 tasks kept and 550 a second running. Each is one run. A build with counters gave the bytes of rows in patches and history, and in the batches that the absent peer's sets committed without it.
+
+| Pool | Absence | Missed | Patch | History | Whole after its start or resumption |
+| --- | --- | --- | --- | --- | --- |
+| 6 in three zones | Pause of 5 s | 3.6 MB | 4.7 MB | 0 | 3 s |
+| The same | Kill, 60 s | 38 MB | 35 MB | 0 | 12 and 17 s, in two runs |
+| 4 in one zone | Kill, 300 s | 216 MB | 185 MB | 0 | 28 s, beside two test runs on the same cores |
+NINE
+
+"Missed" starts only when the seat is lost, so it leaves out the first 2 s of the pause. The first measure, all bytes that the other peers sent beyond their usual rate, showed 44 MB during a 60 s absence. That was mostly the absent owner's own sending, which had moved to them.
+
+A patch goes at only about 8 MB a second there, as its source reads each row on the protocol thread. At ten times the load, five minutes away would take minutes to patch.
+
+SECOND
+
+## Filling an empty peer
+
+History came as one piece of 512 rows at a time, read on the source's loop, and usable only at the very batch at which it was read. Now a piece is 128 KiB from a snapshot, read beside the loop. The receiver leaves out the rows that its undo records show to have changed since. Up to eight pieces are under way, fewer when one takes over 20 ms.
+
+FILL
+
+The three changes were not timed apart. The target of 560,000 tasks a second is missed. A task is two rows and 220 bytes, so that would be 125 MB a second, which neither the disk nor loopback limits. Each row still passes the codec, TLS, the redo log, RocksDB's log and its memtable in a cold JVM, and the planner doubles a newcomer's seats in rounds. Table files would skip most of that. They were not built: an ingested file overrides newer rows, and moves the sequence number on which the redo log rests.
