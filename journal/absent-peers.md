@@ -32,7 +32,7 @@ While one peer of a set of four is away, each new batch is on three disks, and t
 
 ## Checks
 
-`model/away.pml` has sets of four, two departures, and any two disks emptied or rolled back. It holds in 14.8 million states, and catches six planted variants. MODEL5 Six disks with three departures did not finish in 300 s. The model has no abandoned batches, which `seal.pml` covers, and lets a seat be patched from any listed disk, which the code does only in a recovery.
+`model/away.pml` has sets of four, two departures, and any two disks emptied or rolled back. It holds in 14.8 million states, and catches six planted variants. With five seats and one such disk it holds in 9.0 million. Six disks with three departures did not finish in 300 s. The model has no abandoned batches, which `seal.pml` covers, and lets a seat be patched from any listed disk, which the code does only in a recovery.
 
 A tenth of the swarm's seeds end with `LongAbsence`, in four to nine peers: 3 s to 8 minutes or for good, by pause, cut, crash, power loss or SIGTERM, and up to half with a second failure. It judges by the rows on the disks. It catches six planted bugs, the slowest at seed 251. Trimming by age could not be planted there, as it takes as long as the grace period.
 
@@ -45,18 +45,26 @@ Real peers on loopback, all on four cores of a busy machine, with 600,000 tasks 
 | 6 in three zones | Pause of 5 s | 3.6 MB | 4.7 MB | 0 | 3 s |
 | The same | Kill, 60 s | 38 MB | 35 MB | 0 | 12 and 17 s, in two runs |
 | 4 in one zone | Kill, 300 s | 216 MB | 185 MB | 0 | 28 s, beside two test runs on the same cores |
-NINE
+| 9 in one zone, at 220 a second | SIGTERM, 20 s | 3.5 MB | 3.3 MB | 0 | 14 s, of which 7.5 to start |
 
 "Missed" starts only when the seat is lost, so it leaves out the first 2 s of the pause. The first measure, all bytes that the other peers sent beyond their usual rate, showed 44 MB during a 60 s absence. That was mostly the absent owner's own sending, which had moved to them.
 
 A patch goes at only about 8 MB a second there, as its source reads each row on the protocol thread. At ten times the load, five minutes away would take minutes to patch.
 
-SECOND
+In that pool of nine, a second peer was killed 10 s after the first. The shards that had lost both copied 30 MB, and were on two running disks for up to 4.9 s. The others went on waiting. No request was refused, and the longest wait for a result was 0.7 s, against 0.3 s at the first failure. That time grows with the shards' size.
 
 ## Filling an empty peer
 
 History came as one piece of 512 rows at a time, read on the source's loop, and usable only at the very batch at which it was read. Now a piece is 128 KiB from a snapshot, read beside the loop. The receiver leaves out the rows that its undo records show to have changed since. Up to eight pieces are under way, fewer when one takes over 20 ms.
 
-FILL
+Four real peers on the same four cores, with one emptied. Times run from its admission until the last shard is whole. The last column is another lane's time from a request to its result.
+
+| Build | Tasks | Seconds | Tasks a second | p99 in ms: quiet; filling |
+| --- | --- | --- | --- | --- |
+| Before | 1.5 million | 49.4 | 30,000 | 29; 61 |
+| After | 1.5 million | 8.3 | 180,000 | 38; 71 |
+| After | 3 million | 17.8 | 170,000 | 63; 86 |
+
+The quiet figure varied from 19 to 63 ms between runs, so these do not show that the p99 stays within twice that.
 
 The three changes were not timed apart. The target of 560,000 tasks a second is missed. A task is two rows and 220 bytes, so that would be 125 MB a second, which neither the disk nor loopback limits. Each row still passes the codec, TLS, the redo log, RocksDB's log and its memtable in a cold JVM, and the planner doubles a newcomer's seats in rounds. Table files would skip most of that. They were not built: an ingested file overrides newer rows, and moves the sequence number on which the redo log rests.
