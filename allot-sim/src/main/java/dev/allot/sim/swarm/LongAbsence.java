@@ -56,7 +56,7 @@ record LongAbsence(
 
     Runnable comeBack = sendAway(first);
     workAndWait(dice.logBetween(3000, LONGEST_ABSENCE_MS));
-    if (others.size() >= 4 && dice.chance(0.5) && hasAVoteToSpare()) {
+    if (others.size() >= 4 && dice.chance(0.5) && hasAVoteToSpare(others.getFirst())) {
       SimulatedHost second =
           hostOf(dice.oneOf(set(busiest).seats().stream().filter(Seat::whole).toList()));
       Runnable secondBack = second.equals(first) ? () -> {} : sendAway(second);
@@ -90,8 +90,8 @@ record LongAbsence(
     return first + " was away";
   }
 
-  private boolean hasAVoteToSpare() {
-    return operator.risks().stream().noneMatch(risk -> risk.contains("one more peer"));
+  private boolean hasAVoteToSpare(SimulatedHost asked) {
+    return operator.risksAt(asked).stream().noneMatch(risk -> risk.contains("one more peer"));
   }
 
   private Runnable sendAway(SimulatedHost host) {

@@ -226,9 +226,11 @@ final class Operator {
   }
 
   List<String> risks() {
-    return this.<PoolStatus>ask(pool.stableHosts().getFirst(), PoolApi::status)
-        .orElseThrow()
-        .risks();
+    return risksAt(pool.stableHosts().getFirst());
+  }
+
+  List<String> risksAt(SimulatedHost host) {
+    return this.<PoolStatus>ask(host, PoolApi::status).orElseThrow().risks();
   }
 
   Optional<Task> read(String id) {
