@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a view says about the shards as a whole, and about one peer's place among them. */
 public record ShardOverview(View view) {
-  /** Whether every shard is whole without the peer's disk. */
+  /** Whether every shard is on enough disks without the peer's. */
   public boolean unneeded(Member peer) {
-    return sets().allMatch(set -> set.whole() && !set.lists(peer));
+    return sets().allMatch(set -> (set.whole() || set.steady()) && !set.lists(peer));
   }
 
   /** Whether every shard is whole without what the peer's disk held in that epoch. */

@@ -196,6 +196,22 @@ class AbsentPeerTest implements Observer {
     assertThat(historyBytes).isZero();
   }
 
+  @Test
+  void aFullDiskMakesRoomWhileOtherShardsWait() {
+    ReplicationRig rig = poolWithHistory(9, 0, 2);
+    Machine full = rig.machinesOf(0).getLast();
+    rig.kill(rig.machinesOf(1).getLast());
+    rig.loadForMs(200);
+    assertThat(rig.set(1).lists(rig.host(full).member())).isFalse();
+
+    full.disk().setFull(true);
+    rig.loadForMs(100);
+    rig.world().runForMs(30_000);
+
+    assertThat(rig.set(1).steady()).isTrue();
+    assertThat(ReplicationRig.rowsOn(full)).isZero();
+  }
+
   private ReplicationRig poolWithHistory(int peers, int zones, int shards) {
     ReplicationRig rig = new ReplicationRig(1, peers, shards, Bug.NONE, zones, 7);
     rig.awaitHealthy(1000);

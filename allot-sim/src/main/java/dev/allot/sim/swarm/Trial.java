@@ -28,6 +28,7 @@ import dev.allot.sim.pool.SimulatedPool;
 import dev.allot.task.OwnerMessage;
 import dev.allot.testkit.World;
 import dev.allot.view.JoinTerms;
+import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
 import java.util.List;
 import java.util.Optional;
@@ -320,6 +321,16 @@ public final class Trial {
         plan(repairs::wearDown);
       }
     }
+    demandThatEveryWaitEnds();
+  }
+
+  /** Until now a shard has passed for whole while it waited for a disk that is gone for good. */
+  private void demandThatEveryWaitEnds() {
+    PROGRESS.require(
+        pool.await(
+            () -> views.latest().shards().sets().stream().allMatch(ReplicaSet::whole),
+            ReplicaSet.GRACE_PERIOD.toMillis() + RECOVERY_MS),
+        "a lost disk is never replaced");
   }
 
   private void outliveSilences() {
