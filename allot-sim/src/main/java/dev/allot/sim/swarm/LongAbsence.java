@@ -44,7 +44,7 @@ record LongAbsence(
       pool.start(pool.add(dice.oneOf(pool.stableHosts()).group()));
     }
     PROGRESS.require(pool.await(operator::poolIsWhole, RECOVERY_MS), "the pool does not grow");
-    operator.forgetDisksThatHoldAStop();
+    operator.forgetAwaitedDisks();
     pool.world().runForMs(CALM_MS);
     boolean calm = allWhole() && views.latest().shards().sidelined().isEmpty();
     List<Set<ByteBuffer>> history = shards().mapToObj(this::ownersKeys).toList();

@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Watches a pool recover, and gives the operator's word when the pool asks for it. */
 final class Operator {
@@ -36,8 +35,9 @@ final class Operator {
   private static final long PAUSE_MS = 5_000;
   private static final int RESUME_TRIES = 30;
   private static final Pattern ADVICE_ON_A_STOP =
-      Pattern.compile(
-          "(?:stable peers would run; |if its disk is lost, )[^`]*`allot forget (\\w+)`");
+      Pattern.compile("stable peers would run; [^`]*`allot forget (\\w+)`");
+  private static final Pattern ADVICE_ON_AN_ABSENCE =
+      Pattern.compile("if its disk is lost, run `allot forget (\\w+)`");
 
   private final SimulatedPool pool;
   private final ViewCheck views;
@@ -122,22 +122,25 @@ final class Operator {
 
   /** In a pool whose machines all run, a disk for which a stop waits is a replaced machine's. */
   void forgetDisksThatHoldAStop() {
-    Stream.concat(complaints().stream(), risksIfKnown().stream())
-        .flatMap(complaint -> ADVICE_ON_A_STOP.matcher(complaint).results())
+    forgetAsAdvised(complaints(), ADVICE_ON_A_STOP);
+  }
+
+  /** So is one for which shards wait. */
+  void forgetAwaitedDisks() {
+    forgetAsAdvised(risks(), ADVICE_ON_AN_ABSENCE);
+  }
+
+  private void forgetAsAdvised(List<String> sentences, Pattern wording) {
+    sentences.stream()
+        .flatMap(sentence -> wording.matcher(sentence).results())
         .map(advice -> advice.group(1))
         .distinct()
         .forEach(
             disk -> {
               Promise.PROGRESS.require(
-                  !inService(disk), "a stop waits for the disk %s, which is not lost", disk);
+                  !inService(disk), "the pool waits for the disk %s, which is not lost", disk);
               forget(hostToRead(), disk);
             });
-  }
-
-  private List<String> risksIfKnown() {
-    return this.<PoolStatus>ask(hostToRead(), PoolApi::status)
-        .map(PoolStatus::risks)
-        .orElse(List.of());
   }
 
   private boolean inService(String disk) {
