@@ -68,3 +68,21 @@ Four real peers on the same four cores, with one emptied. Times run from its adm
 The quiet figure varied from 19 to 63 ms between runs, so these do not show that the p99 stays within twice that.
 
 The three changes were not timed apart. The target of 560,000 tasks a second is missed. A task is two rows and 220 bytes, so that would be 125 MB a second, which neither the disk nor loopback limits. Each row still passes the codec, TLS, the redo log, RocksDB's log and its memtable in a cold JVM, and the planner doubles a newcomer's seats in rounds. Table files would skip most of that. They were not built: an ingested file overrides newer rows, and moves the sequence number on which the redo log rests.
+
+## A trial by a second model
+
+A model that had not written the change read it, and ran real peers on four cores of a busy machine. Nothing that was acknowledged was lost.
+
+| Trial | Result |
+| --- | --- |
+| Seven peers with 120,000 waiting tasks, under new tasks and cancels of the old ones. In seven waits, two more disks were wiped before or during the patch, or the absent disk came back old, or was forgotten. | All 165,600 tasks were there, none of 17,000 results that had been read had changed, and the ledger matched. The pool was whole 4 to 9 s after each return. |
+| The black box's new scenarios in `absences.py`: an old disk, two disks destroyed, two power cuts, a full disk, a backup, SIGTERM, a drain and `stop --all` during a wait, and `upgrade finish` after a roll from 0.8.0 with a peer away | No promise was broken. Three of them ran only with a misspelled pattern for the risk line, which was their one complaint. |
+| `wiped-in-turn`, `disk-forgotten`, `roll-is-held`, `zone-lost`, `laggard-survives`, `all-replaced` | They pass unchanged. |
+
+`stops-while-away` and `full-disk-while-away` first ran beside the pool of seven, with 20 peers on the four cores and round trips of 2.6 s. Neither was healthy within 60 s then, as peers kept being relieved and sidelined. Both pass without that pool. Whether the earlier code settles under such a load was not tried.
+
+- **A full disk could not make room.** A store that cannot be written is erased once no shard needs it, and that was taken to mean once every shard is whole. A wait for some other peer put it off for ten minutes. Steady is enough now. The folder of a damaged store still waits for whole, on purpose: its mark also says that the disk is no witness of the terms that a waiting set still lists.
+- **The swarm had become weaker in two ways.** It took a shard that waits for a lost disk for whole, so only 2% of the seeds, and only from a calm pool, showed that such a disk is ever replaced. Every seed now ends by demanding that. And its operator forgot any awaited disk when a stop was slow, which would have hidden a stop that the wait holds up. It no longer does.
+- **Owners stand still too.** Only a whole set changes its owner without need. So a peer that is passed over during another's absence owns none of the waiting shards until that ends, and a relieved peer is tried without them. Letting steady sets move would spend their 32 terms.
+- **Three old disks are noticed less often.** The view knows only of the last whole term that it has written. Disks that are all rolled back to that term now pass unnoticed for the ten minutes, and not just for one copy's time. That is beyond the two that are promised.
+- **The model patches in one step.** A long patch is written in parts, and the copy is no source between them. The view counts that seat among the three with the history, so after a second failure the stand-ins wait for the patch, not for their own copy.
