@@ -3,6 +3,7 @@ package dev.allot.sim.shares;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.sim.Simulation;
+import dev.allot.workload.format.Workload;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
 import java.nio.file.Path;
@@ -107,6 +108,14 @@ class MissedSharesTest {
   @ExpectedToFail("N76: a lane of wide bursts must gather its memory anew for each burst")
   void aLaneOfWideBurstsGetsItsShare() {
     assertNever(OFF_ITS_DUE, ShareTrial::report, 70591);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("K57: bursts wait for scarce peers, and a lane that holds those ends over its due")
+  void burstsThatCannotBeSlowedGetTheirShareOfScarcePeers() {
+    Workload workload = WorkloadFile.parse(RandomWorkload.json(810010));
+    assertNever(OFF_ITS_DUE, seed -> Simulation.run(workload.withSeed(seed)), 1, 2, 3, 4);
   }
 
   private static void assertLightLanesGetTheirShares(long... seeds) {

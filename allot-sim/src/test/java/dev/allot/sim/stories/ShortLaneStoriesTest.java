@@ -109,9 +109,25 @@ class ShortLaneStoriesTest {
   }
 
   @Test
-  @Tag("sweep")
   void aLaneStartsBesideAnOverservedOneOfWhichOnlySomeTasksCanBeSlowed() {
-    assertThat(ShareTrial.report(810010).violations()).isEmpty();
+    // Each of the others holds 7 slots of its 7.125, which is too near to count as short.
+    Map<String, Lanes.Node> lanes = new TreeMap<>(Map.of("mixed", lane(3.5)));
+    IntStream.range(0, 4).forEach(i -> lanes.put("l" + i, lane(7.125)));
+    Stage stage = new Stage(1, lanes, peers(4, 8));
+    stage.submit(1, neverSlowed("mixed"));
+    stage.submit(3, sleep("mixed", HOUR_MS));
+    stage.world.runForMs(2_000);
+    IntStream.range(0, 4).forEach(i -> stage.submit(200, sleep("l" + i, 20_000 + 7_000L * i)));
+    stage.world.runForMs(500);
+    stage.submit(5, neverSlowed("mixed"));
+    stage.world.runForMs(240_000);
+
+    assertThat(stage.slotsUsed(150_000, "mixed")).isCloseTo(3.5, withinPercentage(5));
+    IntStream.range(0, 4)
+        .forEach(
+            i ->
+                assertThat(stage.slotsUsed(150_000, "l" + i))
+                    .isCloseTo(7.125, withinPercentage(5)));
   }
 
   @Test
