@@ -112,7 +112,8 @@ class MissedSharesTest {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail("K57: bursts wait for scarce peers, and a lane that holds those ends over its due")
+  @ExpectedToFail(
+      "K57: bursts wait for scarce peers, and a lane that holds those ends over its due")
   void burstsThatCannotBeSlowedGetTheirShareOfScarcePeers() {
     Workload workload = WorkloadFile.parse(RandomWorkload.json(810010));
     assertNever(OFF_ITS_DUE, seed -> Simulation.run(workload.withSeed(seed)), 1, 2, 3, 4);
