@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.scheduler.decider.Rest;
 import dev.allot.api.Since;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
@@ -22,6 +23,7 @@ public sealed interface DispatchMessage extends Message {
    * @param vacancies of the workers whose home it is
    * @param lanes those for which it decides
    * @param delays of those workers, and of any that have answered it late; null if there are none
+   * @param rest null unless lanes that rest are left out
    */
   record LoadReport(
       long sequence,
@@ -29,7 +31,8 @@ public sealed interface DispatchMessage extends Message {
       List<Vacancy> vacancies,
       List<Trouble> troubles,
       List<LaneReport> lanes,
-      @Since(7) @Nullable List<StartDelay> delays)
+      @Since(7) @Nullable List<StartDelay> delays,
+      @Since(7) @Nullable Rest rest)
       implements DispatchMessage, Message.Gossip {}
 
   /** Asks a relay for the latest reports that it has heard. */

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import dev.allot.scheduler.decider.Rest;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives this peer's shards: each turn it runs the scheduler, and then appends their batches. */
 public final class Dispatcher {
-  private static final long TICK_MS = 250;
+  
   private static final int TICKS_PER_CHORES = 4;
   private static final int MAX_TROUBLES = 16;
 
@@ -242,7 +243,7 @@ public final class Dispatcher {
     }
     DispatchMessage.LoadReport report =
         new DispatchMessage.LoadReport(
-            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes(), ownDelays());
+            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes(), ownDelays(), scheduler.rest());
     if (!gossip.publish(report, scheduler.readings().idle())) {
       hear();
     }
@@ -255,7 +256,7 @@ public final class Dispatcher {
       shards.values().forEach(owned -> owned.shard.tasks().overdueClosing().ifPresent(propose));
     }
     scheduleRound();
-    context.loop().afterMs(TICK_MS, this::tick);
+    context.loop().afterMs(Rest.TICK_MS, this::tick);
   }
 
   private @Nullable List<StartDelay> ownDelays() {
@@ -267,18 +268,7 @@ public final class Dispatcher {
   private List<Trouble> ownTroubles() {
     List<Trouble> troubles = homed.troubles();
     for (OwnedShard owned : shards.values()) {
-      for (LanePart lanePart : owned.shard.laneParts()) {
-        for (LanePart.Failing failing : lanePart.failing(context.loop().nowMs())) {
-          String lane = router.view().poolConfig().lanes().get(lanePart.lane()).path();
-          troubles.add(
-              new Trouble(
-                  failing.worker(),
-                  "fails tasks of lane "
-                      + lane
-                      + " that succeed on other peers, so it is given few of them. Look at"
-                      + " those tasks' output, and at the machine's mounts and programs"));
-        }
-      }
+      troubles.addAll(owned.troubles());
     }
     return troubles.stream().distinct().limit(MAX_TROUBLES).toList();
   }

@@ -1,5 +1,8 @@
 package dev.allot.dispatch;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import dev.allot.scheduler.decider.Rest;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.decider.DeciderRing;
 import dev.allot.scheduler.decider.LaneReport;
@@ -16,29 +19,40 @@ final class HeardLanes {
   /** A lane of which its new decider says nothing for this long has no tasks. */
   private static final long HANDOVER_MS = 3_000;
 
+  /** A lane that rests is forgotten once its word has failed to come this often. */
+  private static final int RESTS_AWAITED = 4;
+
   private Map<Integer, Heard> lanes = new LinkedHashMap<>();
 
   private long listeningSinceMs;
   private long readAtMs = Long.MIN_VALUE;
 
-  private record Heard(PeerId decider, LaneReport report, long atMs) {}
+  /** {@code atMs} is when it last stood, which may be long after it was said. */
+  private record Heard(PeerId decider, LaneReport report, long saidAtMs, long atMs) {}
 
   List<LaneReport> read(Collection<LoadTable.Notice> notices, DeciderRing deciders, long nowMs) {
     listeningSinceMs = readAtMs < nowMs - HANDOVER_MS ? nowMs : listeningSinceMs;
     readAtMs = nowMs;
     Map<Integer, Heard> before = lanes;
     lanes = LinkedHashMap.newLinkedHashMap(before.size());
+    Map<PeerId, @Nullable Rest> rests = new HashMap<>();
     for (LoadTable.Notice notice : notices) {
+      rests.put(notice.owner(), notice.report().rest());
       for (LaneReport report : notice.report().lanes()) {
         if (notice.owner().equals(deciders.of(report.lane()))) {
-          lanes.put(report.lane(), new Heard(notice.owner(), report, nowMs));
+          lanes.put(report.lane(), new Heard(notice.owner(), report, nowMs, nowMs));
         }
       }
     }
     before.forEach(
         (lane, heard) -> {
-          if (!heard.decider.equals(deciders.of(lane)) && nowMs - heard.atMs < HANDOVER_MS) {
-            lanes.putIfAbsent(lane, heard);
+          Rest rest = rests.get(heard.decider);
+          if (!heard.decider.equals(deciders.of(lane))) {
+            if (nowMs - heard.atMs < HANDOVER_MS) {
+              lanes.putIfAbsent(lane, heard);
+            }
+          } else if (rest != null && nowMs - heard.saidAtMs < RESTS_AWAITED * rest.ms()) {
+            lanes.putIfAbsent(lane, new Heard(heard.decider, heard.report, heard.saidAtMs, nowMs));
           }
         });
     return lanes.values().stream().map(Heard::report).toList();

@@ -1,5 +1,6 @@
 package dev.allot.dispatch;
 
+import java.util.ArrayList;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
@@ -22,6 +23,11 @@ final class OwnedShard {
   private long lanePartsVersion = -1;
   private @Nullable LaneTree countedFor;
   private double sureSlots;
+
+  // As of the last sum.
+  private ShardLoad.Need need = new ShardLoad.Need(0, 0);
+  private long spentMs;
+  private final List<Trouble> troubles = new ArrayList<>();
 
   /** The slots of the claims under one limit. */
   private static final class Claimed {
@@ -84,14 +90,30 @@ final class OwnedShard {
     return new ShardLoad.Need(running, Math.max(waiting, (long) Math.ceil(sureSlots) - running));
   }
 
-  ShardLoad load(
-      PoolConfig poolConfig, ShardLoad.Need need, List<ShardLoad.PermitWant> permitWants) {
-
-    long spentMs = shard.ledgers().spentByDeadMs();
-
+  /** Looks at every lane, for the next load reports. */
+  void sum(ShardLoad.Need now, LaneTree tree, long nowMs) {
+    need = now;
+    spentMs = shard.ledgers().spentByDeadMs();
+    troubles.clear();
     for (LanePart lanePart : shard.laneParts()) {
       spentMs += lanePart.purse().spentMs();
+      for (LanePart.Failing failing : lanePart.failing(nowMs)) {
+        troubles.add(
+            new Trouble(
+                failing.worker(),
+                "fails tasks of lane "
+                    + tree.get(lanePart.lane()).path()
+                    + " that succeed on other peers, so it is given few of them. Look at"
+                    + " those tasks' output, and at the machine's mounts and programs"));
+      }
     }
+  }
+
+  List<Trouble> troubles() {
+    return troubles;
+  }
+
+  ShardLoad load(PoolConfig poolConfig, List<ShardLoad.PermitWant> permitWants) {
     return new ShardLoad(
         shard.id(),
         shard.freeMs(),

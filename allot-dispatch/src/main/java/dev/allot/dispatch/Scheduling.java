@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import dev.allot.view.PoolConfig;
+import dev.allot.scheduler.decider.Rest;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -189,7 +191,11 @@ final class Scheduling {
    */
   ShardLoad tick(OwnedShard owned, boolean topUps) {
     join(owned).parts.values().forEach(part -> parts.tick(part, topUps));
-    return owned.load(peer.router().view().poolConfig(), need(owned), permits.overdrawn(owned));
+    PoolConfig config = peer.router().view().poolConfig();
+    if (owned.shard.sweeps()) {
+      owned.sum(need(owned), config.lanes(), peer.context().loop().nowMs());
+    }
+    return owned.load(config, permits.overdrawn(owned));
   }
 
   /** Reports on the lanes for which this peer decides. */
@@ -197,6 +203,11 @@ final class Scheduling {
     List<LaneReport> reports = new ArrayList<>();
     guarded(() -> reports.addAll(deciders.tick()));
     return reports;
+  }
+
+  /** Null if {@link #tickLanes} has left none out. */
+  @Nullable Rest rest() {
+    return deciders.rest().any() && peer.router().view().level() >= 7 ? deciders.rest() : null;
   }
 
   ShardLoad.Need need(OwnedShard owned) {

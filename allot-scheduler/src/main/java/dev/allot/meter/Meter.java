@@ -64,6 +64,7 @@ public final class Meter {
   private long allowanceMs;
   private double usedMs;
   private long meteredAtMs;
+  private long changes;
   private long endedRuns;
   private long endedAtWallMs;
 
@@ -309,6 +310,11 @@ public final class Meter {
     return lengths.usualMs(shape);
   }
 
+  /** Rises whenever a run opens or closes, or is found to be other than was thought. */
+  public long changes() {
+    return changes;
+  }
+
   public long endedRuns() {
     return endedRuns;
   }
@@ -380,6 +386,7 @@ public final class Meter {
   }
 
   private void count(Run run, int sign) {
+    changes++;
     advance();
     int slots = sign * run.slots;
     allowanceMs += sign * run.allowanceMs;

@@ -31,6 +31,7 @@ public final class Renewals {
   private final Meter meter;
   private final Backlog backlog;
   private long restUntilMs = Long.MIN_VALUE;
+  private long nextDueMs;
 
   public Renewals(Meter meter, Backlog backlog) {
     this.meter = meter;
@@ -40,6 +41,7 @@ public final class Renewals {
   public void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
     boolean resting = nowMs < restUntilMs;
     Set<PeerId> regraded = new HashSet<>();
+    nextDueMs = resting ? restUntilMs : Long.MAX_VALUE;
     for (Run run : meter.runs()) {
       // One that has no allowance has not started, and gets none until its worker asks.
       if (run.silent() || (run.allowanceMs() == 0 && !run.missedTopUp())) {
@@ -49,7 +51,8 @@ public final class Renewals {
       long usedMs = Math.round(run.usedMs(nowMs));
       long leftMs = run.allowanceMs() - usedMs;
       boolean low = topUps && leftMs < run.slots() * TOP_UP_BELOW_MS;
-      boolean regrade = matters(run, standing, resting) && oldEnough(run, nowMs);
+      boolean matters = matters(run, standing, resting);
+      boolean regrade = matters && oldEnough(run, nowMs);
       if (regrade) {
         regraded.add(run.worker());
       }
@@ -58,8 +61,15 @@ public final class Renewals {
         backlog.renew(run, standing, low ? aheadMs(run, usedMs) - leftMs : 0);
         run.renewed();
       }
+      long plentyMs = (run.allowanceMs() - usedMs) / run.slots() - TOP_UP_BELOW_MS;
+      nextDueMs = Math.min(nextDueMs, matters && !regrade ? nowMs : nowMs + plentyMs);
     }
     restUntilMs = Math.max(restUntilMs, nowMs + REST_PER_WORKER_MS * regraded.size());
+  }
+
+  /** Before this, {@link #renew} has nothing to do unless the runs or their standing change. */
+  public long nextDueMs() {
+    return nextDueMs;
   }
 
   /** A run that has been long will probably go on, and larger top-ups take fewer messages. */

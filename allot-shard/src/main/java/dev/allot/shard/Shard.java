@@ -65,6 +65,9 @@ public final class Shard {
   private static final long FIRST_SAVE_MS = 10_000;
   private static final int SAVES_PER_RETENTION = 20;
 
+  /** With more lanes than this, it looks at them all in only one tick of four. */
+  private static final int FEW_LANES = 32;
+
   private final int id;
   private final Context context;
   private final Router router;
@@ -99,6 +102,7 @@ public final class Shard {
   private long sampledAtAgeMs;
   private long savedAtAgeMs;
   private long savedFirstBlock;
+  private long ticks;
 
   /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
   public Shard(
@@ -405,13 +409,19 @@ public final class Shard {
 
   /** Does the chores. */
   public void tick() {
+    ticks++;
     batch.guarded(this::doChores);
+  }
+
+  /** Whether this tick is one for the chores that look at every lane. Shards take turns. */
+  public boolean sweeps() {
+    return state.laneParts.size() <= FEW_LANES || ticks <= 1 || (ticks + id) % 4 == 0;
   }
 
   private void doChores() {
     long retentionMs = router.view().poolConfig().retentionMs();
     ageing.tick(retentionMs);
-    balance();
+    balance(sweeps());
     // A deletion takes room before it gives any back, and the reserve is for cancels.
     boolean roomForChores = log.room().atLeast(Room.SHORT);
     if (roomForChores) {
@@ -442,7 +452,9 @@ public final class Shard {
 
     state.limits.tick();
     issuer.tick();
-    backlog.shelveIdleQueues(retentionMs);
+    if (sweeps()) {
+      backlog.shelveIdleQueues(retentionMs);
+    }
     if (roomForChores && ageUnsaved()) {
       batch.use();
     }
@@ -451,13 +463,13 @@ public final class Shard {
   /** Appends the open batch, unless it had better wait for an earlier one to commit. */
   public void flushIfDue() {
     if (batch.due()) {
-      batch.guarded(this::balance);
+      batch.guarded(() -> balance(state.laneParts.size() <= FEW_LANES));
     }
   }
 
   /** No caller holds a queue now, so some may leave memory. */
-  private void balance() {
-    boolean loaded = parking.balance();
+  private void balance(boolean allLanes) {
+    boolean loaded = parking.balance(allLanes ? state.laneParts.values() : state.lanesOfChangedQueues());
     flush();
     if (loaded) {
       loop.atEndOfTurn(onChange);

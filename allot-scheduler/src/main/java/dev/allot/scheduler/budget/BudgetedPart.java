@@ -1,5 +1,6 @@
 package dev.allot.scheduler.budget;
 
+import dev.allot.scheduler.decider.Rest;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -44,7 +45,7 @@ public final class BudgetedPart {
   /** A decider renews a budget each second. */
   private static final long BUDGET_LAPSES_MS = 2_500;
 
-  private static final long REPORT_EVERY_MS = 1_000;
+  
   private static final long THRIFTY_REPORT_MS = 150;
 
   /** A grant waits this long for permits from the lane's other shards. */
@@ -80,6 +81,11 @@ public final class BudgetedPart {
   private long toldAtMs;
   private boolean mustReport;
   private boolean paused;
+
+  /** Its ticks do nothing until then, unless its runs change. */
+  private long restsUntilMs;
+
+  private long changesSeen;
 
   private record Pending(PartOrder.Grant grant, long untilMs) {}
 
@@ -165,6 +171,7 @@ public final class BudgetedPart {
 
   /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
   boolean refresh() {
+    restsUntilMs = 0;
     for (Backlog.Refusal refusal : backlog.takeRefusals()) {
       // A worker that has no room for a call may still have it for a grant, and one refusal may be
       // a race.
@@ -308,6 +315,11 @@ public final class BudgetedPart {
   /** Answers whether the next round has anything to do for it. */
   boolean tick(boolean topUps) {
     long nowMs = loop.nowMs();
+    if (nowMs < restsUntilMs && meter.changes() == changesSeen) {
+      return false;
+    }
+    changesSeen = meter.changes();
+    restsUntilMs = 0;
     meter.tick(nowMs - tickedAtMs);
     if (meter.congested()) {
       owner.cpu.claimsQueue();
@@ -325,6 +337,7 @@ public final class BudgetedPart {
             || !pending.isEmpty();
     boolean toldActive = told != null && (!told.shapes().isEmpty() || told.waitingTasks() > 0);
     if (!active && !toldActive && !repays && Math.abs(lagMs()) < NO_LAG_MS) {
+      restsUntilMs = nowMs + rest().ms() - Rest.TICK_MS;
       return false;
     }
     followDecider();
@@ -333,12 +346,28 @@ public final class BudgetedPart {
     mustReport |=
         told == null
             || obeyed == 0
-            || nowMs - toldAtMs >= REPORT_EVERY_MS
+            || nowMs - toldAtMs >= rest().renewalMs()
             || told.congested() != congested()
             || told.waitingTasks() != backlog.waitingTasks()
-            || Math.abs(told.serving() - meter.servingSlots()) > 0.02 * Math.min(1, told.serving())
+            || Math.abs(told.serving() - meter.servingSlots()) > PartReport.NOTICEABLE * Math.min(1, told.serving())
             || !sameCounts(shapes());
-    return mustReport || hungry() || !avoid.isEmpty();
+    if (mustReport || hungry() || !avoid.isEmpty()) {
+      return true;
+    }
+    if (rest().any() && !repays && meter.claimedSlots() == meter.activeSlots().size() && backlog.canFund()) {
+      restsUntilMs = Math.min(toldAtMs + rest().renewalMs(), renewals.nextDueMs());
+    }
+    return false;
+  }
+
+  /** That which its decider last allowed. */
+  private Rest rest() {
+    return budget == null ? Rest.NONE : budget.restOrNone();
+  }
+
+  /** Has it look at everything in its next tick. */
+  void stir() {
+    restsUntilMs = 0;
   }
 
   private void renewRuns(boolean topUps) {
@@ -481,7 +510,7 @@ public final class BudgetedPart {
   }
 
   private PartOrder.Budget budget() {
-    if (budget != null && loop.nowMs() - budgetAtMs < BUDGET_LAPSES_MS) {
+    if (budget != null && loop.nowMs() - budgetAtMs < BUDGET_LAPSES_MS + rest().slackMs()) {
       return budget;
     }
     LaneSettings settings = pool.settings(lane);
@@ -502,7 +531,7 @@ public final class BudgetedPart {
     // A backlog that runs on its other shards has not just woken, and can wait for its decider.
     long calls = pool.backlogged(lane) && pool.running(lane) >= pool.due(lane) / 2 ? 0 : slots;
     return new PartOrder.Budget(
-        slots, calls, Float.POSITIVE_INFINITY, new Standing(weight, guaranteed, modest), modest);
+        slots, calls, Float.POSITIVE_INFINITY, new Standing(weight, guaranteed, modest), modest, null);
   }
 
   private double sure(Shape shape) {

@@ -84,6 +84,7 @@ public final class BudgetedParts {
 
   /** Call it when the picture has a new view. */
   public void viewChanged() {
+    parts.values().forEach(BudgetedPart::stir);
     parts.values().stream().filter(BudgetedPart::deciderMoved).forEach(changed::add);
     // Lanes that are resumed together must wake in one round, or the first would seem alone.
     parts.values().stream().filter(BudgetedPart::resumed).forEach(changed::add);

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import static java.util.Objects.requireNonNullElse;
 import dev.allot.task.Bid;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,10 +31,15 @@ final class BidBook {
 
   private record Entry(Bid bid, long serial) {}
 
-  void clear() {
-    byLane.clear();
-    order.clear();
-    blocked.clear();
+  void keepOnly(Set<Integer> lanes) {
+    byLane.keySet().stream().filter(lane -> !lanes.contains(lane)).toList().forEach(this::remove);
+  }
+
+  private void remove(int lane) {
+    for (Entry old : requireNonNullElse(byLane.remove(lane), List.<Entry>of())) {
+      order.remove(old);
+      blocked.remove(old);
+    }
   }
 
   boolean isEmpty() {
@@ -53,10 +59,7 @@ final class BidBook {
   }
 
   void replace(int lane, List<Bid> bids) {
-    for (Entry old : byLane.getOrDefault(lane, List.of())) {
-      order.remove(old);
-      blocked.remove(old);
-    }
+    remove(lane);
     List<Entry> entries = new ArrayList<>(bids.size());
     for (Bid bid : bids) {
       Entry entry = new Entry(bid, nextSerial++);

@@ -87,6 +87,7 @@ public final class Budgets {
         || (now.slots() == 0 && told.slots() > 0)
         || now.standing().guaranteed() != told.standing().guaranteed()
         || now.standing().modest() != told.standing().modest()
+        || (now.rest() == null && told.rest() != null)
         || ((part.report.slowed() > 0 || now.standing().weight() < 1)
             && Math.abs(now.standing().weight() - told.standing().weight())
                 > NOTICEABLE * told.standing().weight());

@@ -48,12 +48,17 @@ final class Decider {
   /** Shards with more tasks than this take equal turns. */
   private static final int SHORT_QUEUE = 8;
 
-  private static final long BUDGET_RENEWED_MS = 1_000;
+  
   private static final long RESERVATION_RENEWED_MS = 400;
   private static final long KEPT_MS = 1_000;
 
   final int lane;
   final FairOrder order;
+
+  /** What it said in its last tick, and the number of that tick. */
+  LaneReport gossip = LaneReport.NONE;
+
+  long gossipTick;
 
   private final Deciders peer;
   private final PoolPicture pool;
@@ -63,6 +68,9 @@ final class Decider {
   private final Evictor evictor;
   private final LaneGauges gauges = new LaneGauges();
   private final StartShare starts = new StartShare();
+  /** Whether its tasks have changed since its last tick. */
+  private boolean stirred = true;
+
   private long askAgainAtMs;
   private long tickedAtMs;
 
@@ -84,7 +92,34 @@ final class Decider {
   }
 
   void hear(PeerId from, PartReport report) {
+    PartState part = tally.parts.get(report.shard());
+    stirred |=
+        part == null
+            || part.budget == null
+            || part.doubted
+            || !from.equals(part.owner)
+            || report.isNewsAfter(part.report);
     order.hear(from, report);
+  }
+
+  /** Whether its next tick would probably change nothing that cannot wait. */
+  boolean rests() {
+    if (stirred || !small()) {
+      return false;
+    }
+    for (ShapeQueue queue : tally.queues) {
+      boolean urgent = account.modest && queue.tasks > 0;
+      if (urgent || queue.search.reserves() || queue.wide()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Few lanes are not, and those hold what others may need at once. */
+  private boolean small() {
+    return Math.max(account.due, tally.held) * 2 * Rest.LANES_IN_TICK < (double) pool.ring().slots()
+        || tiny();
   }
 
   void hear(Member worker, OwnerMessage.Price price) {
@@ -94,6 +129,7 @@ final class Decider {
   /** Answers whether any shard still reports. */
   boolean tick() {
     long nowMs = loop.nowMs();
+    stirred = false;
     tally.forgetSilent(nowMs);
     starts.tick(
         tally, pool.shareOfStarts(lane), pool.of(lane).startsPerMs(), nowMs, nowMs - tickedAtMs);
@@ -149,7 +185,7 @@ final class Decider {
     }
     // The first shards to report would be given the whole lane's share.
     if (!order.waking()) {
-      tally.parts.values().forEach(this::renewBudget);
+      renewBudgets();
     }
   }
 
@@ -471,6 +507,7 @@ final class Decider {
     PartOrder.Grant grant =
         new PartOrder.Grant(queue.shape, worker.id(), slots, offer, urgency, standing);
     send(part, new PartOrder(part.shard, lane, peer.nextSerial(), null, 0, 0, grant));
+    stirred = true;
     part.waitsSinceMs = nowMs;
     for (ShapeQueue other : tally.front) {
       other.first |= passedInItsTurn(other, queue);
@@ -528,34 +565,47 @@ final class Decider {
     return queue.wide() ? turnMs * Math.min(SHORT_QUEUE, part.tasks(queue.shape)) : turnMs;
   }
 
-  private void renewBudget(PartState part) {
-    List<ShapeQueue> waiting = tally.front;
-    // A lane that finds no room goes by grants, which a congested shard does not get.
-    boolean open =
-        waiting.stream().noneMatch(queue -> order.barred(queue, _ -> true))
-            && (part.report.congested()
-                || waiting.stream().allMatch(queue -> queue.search.obstacle() == null));
+  private void renewBudgets() {
+    boolean barred = false;
+    boolean findsRoom = true;
+    boolean owed = false;
+    for (ShapeQueue queue : tally.front) {
+      barred |= order.barred(queue, _ -> true);
+      findsRoom &= queue.search.obstacle() == null;
+      owed = owed || order.owed(queue);
+    }
+    Standing standing = order.standing(0);
+    Rest rest = peer.rest().any() && pool.level() >= 7 && small() ? peer.rest() : null;
+    for (PartState part : tally.parts.values()) {
+      // A lane that finds no room goes by grants, which a congested shard does not get.
+      Budgets.Slots slots = slotsOf(part, !barred && (findsRoom || part.report.congested()));
+      renew(
+          part,
+          new PartOrder.Budget(
+              slots.taken(), slots.called(), starts.mostSlots(tally), standing, owed, rest));
+    }
+  }
+
+  private Budgets.Slots slotsOf(PartState part, boolean open) {
     Budgets.Slots slots = Budgets.Slots.NONE;
     if (open && account.modest) {
       slots = Budgets.ofModest(part, order.spareSlots(), pool.settings(lane));
     } else if (open && tally.queues.size() == 1 && tally.queues.getFirst().fluid()) {
       slots = Budgets.ofBacklog(part, tally, tally.queues.getFirst(), account);
     }
-    PartOrder.Budget budget =
-        new PartOrder.Budget(
-            slots.taken(),
-            slots.called(),
-            starts.mostSlots(tally),
-            order.standing(0),
-            waiting.stream().anyMatch(order::owed));
+    return slots;
+  }
+
+  private void renew(PartState part, PartOrder.Budget budget) {
     long nowMs = loop.nowMs();
     if (part.budget != null
-        && nowMs - part.budgetAtMs < BUDGET_RENEWED_MS
+        && nowMs - part.budgetAtMs < part.budget.restOrNone().renewalMs()
         && !Budgets.differ(part, budget, part.budget)) {
       return;
     }
     part.budget = budget;
     part.budgetAtMs = nowMs;
+    part.slackMs = Math.max(part.slackMs, budget.restOrNone().slackMs());
     long delegateMs = account.delegate(part.lagMs(nowMs), tally.parts.size());
     long dueMs = account.takeDueMs() + (long) dueOfClosedMs;
     dueOfClosedMs = 0;

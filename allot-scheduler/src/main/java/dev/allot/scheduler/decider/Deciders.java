@@ -30,11 +30,7 @@ public final class Deciders {
   /** Passing an offer on takes time, and news of other lanes is late. */
   private static final float MARGIN_MS = 300;
 
-  /** On a peer that decides for more, a tick would hold up the other lanes' starts. */
-  private static final int MANY_LANES = 200;
-
-  /** So its tiny lanes take part in only one tick of so many. */
-  private static final int TINY_LANES_TICKS = 4;
+  
 
   final DeciderMail mail;
   final AskingTurns turns = new AskingTurns();
@@ -52,7 +48,10 @@ public final class Deciders {
   /** The latest offer of each worker that was declined as no lane had a bid. */
   private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
 
-  private final Map<Integer, LaneReport> reports = new TreeMap<>();
+  /** The gossip from which the book has each lane's bids, unless it has had later ones. */
+  private final Map<Integer, LaneReport> booked = new HashMap<>();
+
+  private Rest rest = Rest.NONE;
   private @Nullable DeciderRing groupedBy;
   private long ticks;
   private long serial;
@@ -100,8 +99,16 @@ public final class Deciders {
 
   /** Call it when the picture has new gossip. */
   public void gossipHeard() {
-    bids.clear();
-    pool.reports().forEach(report -> bids.replace(report.lane(), report.bids()));
+    if (pool.reports().size() < 2 * Rest.LANES_IN_TICK) {
+      booked.clear();
+    }
+    booked.values().removeIf(report -> pool.of(report.lane()) != report);
+    bids.keepOnly(booked.keySet());
+    for (LaneReport report : pool.reports()) {
+      if (booked.putIfAbsent(report.lane(), report) == null) {
+        bids.replace(report.lane(), report.bids());
+      }
+    }
     if (!bids.isEmpty()) {
       // Told that tasks wait, they offer their slots again at once.
       unbid.forEach(
@@ -125,7 +132,9 @@ public final class Deciders {
       familyOf(decider.lane).add(decider);
     }
     decider.hear(owner, report);
-    changed.addAll(familyOf(decider.lane).findContenders());
+    if (!rest.any() || !decider.rests()) {
+      changed.addAll(familyOf(decider.lane).findContenders());
+    }
   }
 
   public void hear(PeerId worker, OwnerMessage.Price price) {
@@ -145,28 +154,39 @@ public final class Deciders {
     changed.clear();
   }
 
-  /** Gives what there is to gossip. */
+  /** That of its small lanes, as of the last tick. */
+  public Rest rest() {
+    return rest;
+  }
+
+  /** Gives what there is to gossip, which leaves out the lanes that {@link #rest}. */
   public List<LaneReport> tick() {
     pool.handedOut(slotsInTick);
     slotsInTick = 0;
     ticks++;
-    int busyLanes = lanes.size();
-    keepOnly(decider -> rests(decider, busyLanes) || decider.tick());
+    rest = Rest.among(lanes.size(), pool.level());
+    List<Decider> awake = new ArrayList<>();
+    Set<Decider> silent = new HashSet<>();
     for (Decider decider : lanes.values()) {
-      if (!rests(decider, busyLanes)) {
-        changed.add(decider);
-        reports.put(decider.lane, decider.report());
+      if ((decider.lane + ticks) % rest.ticks() == 0 || !decider.rests()) {
+        (decider.tick() ? awake : silent).add(decider);
       }
     }
+    keepOnly(decider -> !silent.contains(decider));
+    for (Decider decider : awake) {
+      changed.add(decider);
+      decider.gossip = decider.report();
+      decider.gossipTick = ticks;
+    }
     turns.tick().stream().filter(lanes::containsKey).map(lanes::get).forEach(changed::add);
-    return List.copyOf(reports.values());
-  }
-
-  private boolean rests(Decider decider, int busyLanes) {
-    return busyLanes > MANY_LANES
-        && decider.tiny()
-        && (decider.lane + ticks) % TINY_LANES_TICKS != 0
-        && reports.containsKey(decider.lane);
+    List<LaneReport> reports = new ArrayList<>();
+    for (Decider decider : lanes.values()) {
+      // An owner may miss one report of a peer, so each lane's word is in two.
+      if (ticks - decider.gossipTick <= 1 || pool.level() < 7) {
+        reports.add(decider.gossip);
+      }
+    }
+    return reports;
   }
 
   /** Whether a shard should leave this room to a lane that finds no other. */
@@ -348,7 +368,7 @@ public final class Deciders {
     if (lanes.values().removeIf(which.negate()) || groupedBy != pool.deciders()) {
       groupedBy = pool.deciders();
       changed.removeIf(decider -> lanes.get(decider.lane) != decider);
-      reports.keySet().retainAll(lanes.keySet());
+      
       families.clear();
       lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
     }

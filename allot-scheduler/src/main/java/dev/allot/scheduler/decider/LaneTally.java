@@ -89,7 +89,7 @@ final class LaneTally {
   }
 
   private static boolean silent(PartState part, long nowMs) {
-    return nowMs - part.heardAtMs > FRESH_MS;
+    return nowMs - part.heardAtMs > FRESH_MS + part.slackMs;
   }
 
   void forgetSilent(long nowMs) {

@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
@@ -30,9 +31,14 @@ public record PartOrder(
    * @param pacedSlots the most that it may hold while its owner is short of CPU
    * @param standing that of all the lane's tasks
    * @param owed the lane has earned its next start
+   * @param rest null unless the lane may rest
    */
   public record Budget(
-      long slots, long callSlots, float pacedSlots, Standing standing, boolean owed) {}
+      long slots, long callSlots, float pacedSlots, Standing standing, boolean owed, @Since(7) @Nullable Rest rest) {
+    public Rest restOrNone() {
+      return rest == null ? Rest.NONE : rest;
+    }
+  }
 
   /**
    * One start.

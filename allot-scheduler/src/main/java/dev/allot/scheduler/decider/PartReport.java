@@ -43,6 +43,9 @@ public record PartReport(
     long endedAtWallMs,
     List<PeerId> avoid,
     EvictionMeter.@Nullable Reading evictions) {
+  /** A smaller change in what it serves is no news, as a part of that or of one slot. */
+  public static final double NOTICEABLE = 0.02;
+
 
   /**
    * Its tasks of one shape.
@@ -64,6 +67,16 @@ public record PartReport(
       long point,
       long usualMs,
       @Since(7) Backlog.@Nullable NextJob job) {}
+
+  /** Whether more than the clock has moved since that one. */
+  boolean isNewsAfter(PartReport last) {
+    return runs != last.runs
+        || waitingTasks != last.waitingTasks
+        || demand() != last.demand()
+        || Math.abs(serving - last.serving) > NOTICEABLE * Math.min(1, last.serving)
+        || congested
+        || !avoid.isEmpty();
+  }
 
   /** Its claimed slots, and one for each task that could start. */
   long demand() {

@@ -33,6 +33,9 @@ final class PartState {
   PartOrder.@Nullable Budget budget;
   long budgetAtMs;
 
+  /** By how much its next report may be late, by any budget that it may be following. */
+  long slackMs;
+
   /** Its owner has changed or is late with an answer, so a grant would probably waste its room. */
   boolean doubted;
 
@@ -74,6 +77,7 @@ final class PartState {
       forget(_ -> true);
     }
     doubted = false;
+    slackMs = budget == null ? 0 : budget.restOrNone().slackMs();
     waitsSinceMs = report.waitingTasks() == 0 ? nowMs : waitsSinceMs;
     owner = from;
     report = next;

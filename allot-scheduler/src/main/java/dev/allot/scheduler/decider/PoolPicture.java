@@ -48,7 +48,8 @@ public final class PoolPicture implements LaneReadings {
 
   private final SlowWorkers slowWorkers = new SlowWorkers();
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
-  private final Map<Integer, LaneSettings> settings = new HashMap<>();
+  private @Nullable LaneSettings[] settings = {};
+  private @Nullable SureShares sureOfAll;
   private boolean paused;
   private @Nullable Predicate<PeerId> linked;
 
@@ -84,13 +85,14 @@ public final class PoolPicture implements LaneReadings {
     this.complete = complete;
     this.tree = tree;
     deciders = new DeciderRing(tree, List.of());
+    settings = new LaneSettings[tree.size()];
     divide();
   }
 
   /** Pauses every lane, or ends that. */
   public void setPaused(boolean on) {
     paused = on;
-    settings.clear();
+    Arrays.fill(settings, null);
   }
 
   /** {@code candidates} are the peers that may decide. */
@@ -100,7 +102,8 @@ public final class PoolPicture implements LaneReadings {
     ring = newRing;
     deciders = deciders.follows(tree, candidates) ? deciders : new DeciderRing(tree, candidates);
     sureBySlots.clear();
-    settings.clear();
+    sureOfAll = null;
+    settings = new LaneSettings[tree.size()];
     divide();
   }
 
@@ -275,18 +278,24 @@ public final class PoolPicture implements LaneReadings {
   }
 
   public LaneSettings settings(int lane) {
-    return lane < lanes.length
-        ? settings.computeIfAbsent(lane, _ -> LaneSettings.of(tree, lane, paused))
-        : LaneSettings.UNKNOWN;
+    LaneSettings known = lane < settings.length ? settings[lane] : LaneSettings.UNKNOWN;
+    if (known == null) {
+      known = LaneSettings.of(tree, lane, paused);
+      settings[lane] = known;
+    }
+    return known;
   }
 
   public SureShares sureShares() {
-    return sureShares(ring.slots());
+    if (sureOfAll == null) {
+      sureOfAll = new SureShares(tree, ring.slots());
+    }
+    return sureOfAll;
   }
 
   /** The sure shares of tasks that fit only so many of the slots. */
   public SureShares sureShares(long slots) {
-    return sureBySlots.computeIfAbsent(slots, _ -> new SureShares(tree, slots));
+    return slots == ring.slots() ? sureShares() : sureBySlots.computeIfAbsent(slots, _ -> new SureShares(tree, slots));
   }
 
   /** Null if the peer takes no tasks. */

@@ -40,6 +40,8 @@ public final class TaskQueue {
   /** All the tasks of a queue that waits by item are read in one turn. */
   private static final long MOST_BYTES_BY_ITEM = 1 << 20;
 
+  private static final int MAX_BYTES_PEEKED = 2 << 10;
+
   public final long id;
   final LaneQueues.Entry entry = new LaneQueues.Entry();
   public final LanePart lanePart;
@@ -429,14 +431,18 @@ public final class TaskQueue {
   private OpenTask next() {
     Set<TaskRef> first = returned.isEmpty() && waiting() == pausing.size() ? pausing : returned;
     if (!first.isEmpty()) {
-      return parts.load(first.iterator().next());
+      return peekAt(first.iterator().next());
     }
     if (items == null) {
       return front.first();
     }
-    if (peeked == null || peeked.ref().index() != items.first()) {
-      peeked = load(items.first());
-    }
-    return peeked;
+    return peekAt(new TaskRef(id, items.first()));
+  }
+
+  /** The scheduler looks at the next task whenever it reports. */
+  private OpenTask peekAt(TaskRef task) {
+    OpenTask open = peeked != null && peeked.ref().equals(task) ? peeked : parts.load(task);
+    peeked = items != null || open.bytes() <= MAX_BYTES_PEEKED ? open : null;
+    return open;
   }
 }

@@ -1,5 +1,6 @@
 package dev.allot.shard.state;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -203,10 +204,10 @@ public final class Parking {
   }
 
   /** Call it last before the batch is appended. Answers whether any queue has come back. */
-  public boolean balance() {
+  public boolean balance(Collection<LanePart> laneParts) {
     long room = Math.min(BYTES_PER_LANE, BYTES_PER_SHARD / Math.max(1, state.laneParts.size()));
     boolean loaded = false;
-    for (LanePart lanePart : state.laneParts.values()) {
+    for (LanePart lanePart : laneParts) {
       LaneQueues queues = lanePart.waiting();
       if (queues.parked().isEmpty() && queues.heapBytes() <= room) {
         balanced.remove(lanePart.lane());

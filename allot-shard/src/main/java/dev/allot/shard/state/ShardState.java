@@ -483,6 +483,11 @@ public final class ShardState {
     changedLaneParts.add(lanePart);
   }
 
+  /** Since the last batch. */
+  public List<LanePart> lanesOfChangedQueues() {
+    return changedQueues.stream().map(TaskQueue::lanePart).distinct().toList();
+  }
+
   public boolean hasChanges() {
     return wholeEraUnsaved
         || closings.unsaved()

@@ -115,7 +115,7 @@ class ShardBacklogTest {
       log.rowsRead = 0;
       accept(task("deadlines").priority(priority));
       runNext();
-      parking.balance();
+      parking.balance(state.laneParts.values());
       batch.append();
       assertThat(log.rowsRead).isLessThan(5);
     }

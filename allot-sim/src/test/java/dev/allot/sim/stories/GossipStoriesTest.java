@@ -57,6 +57,6 @@ class GossipStoriesTest {
             lane, 1, 1, List.of(), List.of(), 1, 0, false, false, serving, 0, 0, 0, List.of(), 0, 0,
             0, null, 0, false, List.of(), null);
     return new DispatchMessage.LoadReport(
-        Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of(report), null);
+        Long.MAX_VALUE, List.of(load), List.of(), List.of(), List.of(report), null, null);
   }
 }
