@@ -1,6 +1,5 @@
 package dev.allot.dispatch;
 
-import dev.allot.scheduler.decider.Rest;
 import dev.allot.api.Since;
 import dev.allot.env.Message;
 import dev.allot.env.PeerId;
@@ -12,6 +11,7 @@ import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PassedOffer;
+import dev.allot.scheduler.decider.Rest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

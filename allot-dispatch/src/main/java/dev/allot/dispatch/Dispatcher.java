@@ -1,6 +1,5 @@
 package dev.allot.dispatch;
 
-import dev.allot.scheduler.decider.Rest;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -11,10 +10,11 @@ import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.StartDelay;
+import dev.allot.scheduler.decider.Rest;
 import dev.allot.shard.Shard;
 import dev.allot.shard.claim.TrackRecords;
-import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.store.Pace;
+import dev.allot.shard.store.SharedCommits;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Amendment;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives this peer's shards: each turn it runs the scheduler, and then appends their batches. */
 public final class Dispatcher {
-  
+
   private static final int TICKS_PER_CHORES = 4;
   private static final int MAX_TROUBLES = 16;
 
@@ -44,6 +44,7 @@ public final class Dispatcher {
   private final Homed homed;
   private final Pace pace;
   private final TrackRecords trackRecords;
+  private final SharedCommits commits;
   private final Consumer<Amendment> propose;
   private boolean roundPending;
   private boolean ticking;
@@ -57,7 +58,7 @@ public final class Dispatcher {
     transfers = new Transfers(router, this::shard);
     treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
     gossip = new Gossip(context, router, loadTable);
-    homed = new Homed(context.loop());
+    homed = new Homed(context.loop(), router);
     limits = new Limits(router, loadTable);
     Scheduling.Parts parts =
         new Scheduling.Parts(
@@ -65,10 +66,12 @@ public final class Dispatcher {
     scheduler = new Scheduling(parts);
     pace = new Pace(context.loop(), context.store());
     trackRecords = new TrackRecords(context.loop(), router);
+    commits = new SharedCommits(context.loop());
   }
 
   public void open(int id, ShardLog log) {
-    Shard shard = new Shard(id, log, context, router, pace, trackRecords, this::scheduleRound);
+    Shard shard =
+        new Shard(id, log, context, router, pace, trackRecords, commits, this::scheduleRound);
     OwnedShard owned = new OwnedShard(shard, limits);
     shards.put(id, owned);
     followView(router.view());
@@ -119,6 +122,7 @@ public final class Dispatcher {
   public void viewChanged(View view) {
     limits.follow(view.poolConfig().lanes());
     loadTable.viewChanged();
+    homed.viewChanged(context.self());
     shards.values().forEach(owned -> owned.shard.viewChanged(view));
     // An owner whose shard cannot open is still a home, and must pass on the offers that it gets.
     // One that has just lost its last shard must end its deciders, as it may soon own again.
@@ -243,7 +247,13 @@ public final class Dispatcher {
     }
     DispatchMessage.LoadReport report =
         new DispatchMessage.LoadReport(
-            ticks, loads, homed.vacancies(), ownTroubles(), scheduler.tickLanes(), ownDelays(), scheduler.rest());
+            ticks,
+            loads,
+            homed.vacancies(),
+            ownTroubles(),
+            scheduler.tickLanes(),
+            ownDelays(),
+            scheduler.rest());
     if (!gossip.publish(report, scheduler.readings().idle())) {
       hear();
     }

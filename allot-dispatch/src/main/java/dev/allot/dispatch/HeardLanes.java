@@ -1,15 +1,15 @@
 package dev.allot.dispatch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import dev.allot.scheduler.decider.Rest;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.decider.DeciderRing;
 import dev.allot.scheduler.decider.LaneReport;
+import dev.allot.scheduler.decider.Rest;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest gossip of each lane. When a lane's decider moves, the old one's last word stands until

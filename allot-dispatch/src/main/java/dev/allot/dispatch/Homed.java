@@ -2,6 +2,7 @@ package dev.allot.dispatch;
 
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.routing.Router;
 import dev.allot.scheduler.StartDelay;
 import dev.allot.scheduler.Vacancy;
 import dev.allot.task.OwnerMessage;
@@ -12,16 +13,34 @@ import java.util.Map;
 
 /** What the workers whose home this owner is have last said of themselves. */
 final class Homed {
-  /** A worker repeats itself well within this time, unless it is gone or has another home. */
-  private static final long FRESH_MS = 2_500;
+  /** A worker repeats itself well within so many of its periods, unless it is gone. */
+  private static final double FRESH_PERIODS = 2.5;
 
   private final Loop loop;
+  private final Router router;
   private final Map<PeerId, Word> words = new LinkedHashMap<>();
 
   private record Word(OwnerMessage.Spare spare, long atMs) {}
 
-  Homed(Loop loop) {
+  Homed(Loop loop, Router router) {
     this.loop = loop;
+    this.router = router;
+  }
+
+  /** The word of a worker that rests would long outlast its move to another home. */
+  void viewChanged(PeerId self) {
+    if (router.view().large()) {
+      words.keySet().removeIf(worker -> !router.homeOf(worker).equals(self));
+    }
+  }
+
+  private boolean stale(Word word) {
+    boolean well = word.spare.trouble() == null && word.spare.delayMs() == null;
+    long periodMs =
+        well && router.view().large()
+            ? OwnerMessage.Spare.RESTING_MS
+            : OwnerMessage.Spare.REPEATED_MS;
+    return loop.nowMs() - word.atMs > FRESH_PERIODS * periodMs;
   }
 
   void hear(PeerId worker, OwnerMessage.Spare spare) {
@@ -29,7 +48,7 @@ final class Homed {
   }
 
   List<Vacancy> vacancies() {
-    words.values().removeIf(word -> loop.nowMs() - word.atMs() > FRESH_MS);
+    words.values().removeIf(this::stale);
     List<Vacancy> vacancies = new ArrayList<>();
     words.forEach(
         (worker, word) -> {

@@ -1,11 +1,11 @@
 package dev.allot.dispatch;
 
-import java.util.ArrayList;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.view.PoolConfig;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.allot.dispatch;
 
-import dev.allot.view.PoolConfig;
-import dev.allot.scheduler.decider.Rest;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Context;
@@ -17,11 +15,13 @@ import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PassedOffer;
 import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.scheduler.decider.Rest;
 import dev.allot.shard.Shard;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.Shape;
+import dev.allot.view.PoolConfig;
 import dev.allot.view.Roster;
 import dev.allot.view.View;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import dev.allot.env.PeerId;
 import dev.allot.testkit.Machine;
 import dev.allot.view.Member;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class WorkerWatchTest {
@@ -67,6 +68,31 @@ class WorkerWatchTest {
     assertThat(pool.latest().epoch() - epoch).isLessThan(40);
     assertThat(pool.latest().gone()).isEmpty();
     assertThat(pool.agreement.everSuspect()).doesNotContainAnyElementsOf(stableIds);
+  }
+
+  @Test
+  @Tag("sweep")
+  void crowdedWatchersTakeTurnsAndStillMissAWorkerSoon() {
+    for (int i = 0; i < 4; i++) {
+      join(500);
+    }
+    long before = worker.traffic().messagesSent();
+    pool.world.runForMs(10_000);
+    assertThat(worker.traffic().messagesSent() - before).isBetween(9L, 11L);
+
+    Machine watcher = machinesOf(watchersOf(worker)).getFirst();
+    watcher.powerOff();
+    List<Machine> fleet = pool.allBut(stable);
+    assertThat(
+            pool.world.runUntil(() -> pool.host(worker).keeper().outlookIfCutOff() != null, 25_000))
+        .isFalse();
+    assertThat(fleet).allMatch(this::inTouch);
+    assertThat(pool.agreement.everSuspect()).doesNotContainAnyElementsOf(pool.ids(fleet));
+
+    List<Machine> lost = fleet.subList(0, 50);
+    List<PeerId> ids = pool.ids(lost);
+    lost.forEach(Machine::powerOff);
+    pool.withinMs(5000, () -> suspects(pool.latest(), ids));
   }
 
   @Test

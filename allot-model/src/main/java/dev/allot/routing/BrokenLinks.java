@@ -18,6 +18,7 @@ final class BrokenLinks {
   private static final int PINGS_UNTIL_BROKEN = 3;
 
   private static final int IDLE_PERIODS_KEPT = 60;
+  private static final long PROVEN_MS = 2_200;
 
   private final Context context;
   private final Predicate<PeerId> trusted;
@@ -29,6 +30,7 @@ final class BrokenLinks {
     boolean heard;
     int unansweredPings;
     int idlePeriods;
+    long provenUntilMs = Long.MIN_VALUE;
 
     boolean broken() {
       return unansweredPings > PINGS_UNTIL_BROKEN;
@@ -66,11 +68,20 @@ final class BrokenLinks {
     links.remove(from);
   }
 
+  /** A check-in has shown that the link works both ways, and the next will soon do so again. */
+  void proven(PeerId with) {
+    Traffic link = links.get(with);
+    if (link != null) {
+      link.provenUntilMs = context.loop().nowMs() + PROVEN_MS;
+    }
+  }
+
   private void review() {
     links.keySet().removeIf(trusted.negate());
     links.forEach(
         (peer, link) -> {
-          if (link.unansweredPings > 0 || (link.sent && !link.heard)) {
+          if (link.unansweredPings > 0
+              || (link.sent && !link.heard && context.loop().nowMs() >= link.provenUntilMs)) {
             if (link.unansweredPings++ == PINGS_UNTIL_BROKEN) {
               context.trace().log(peer + " does not answer, so messages for it go by other peers");
             }

@@ -204,6 +204,13 @@ public final class Router {
     }
   }
 
+  /** Call it for a check-in or its answer, which saves a ping to each of thousands of workers. */
+  public void checkedIn(PeerId with) {
+    if (view.large()) {
+      brokenLinks.proven(with);
+    }
+  }
+
   /** The peer has just been sent something that a start waits for, and should answer at once. */
   public void expectAnswer(PeerId from) {
     if (!from.equals(context.self())) {

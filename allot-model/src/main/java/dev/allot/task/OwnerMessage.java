@@ -80,6 +80,12 @@ public sealed interface OwnerMessage extends Message {
 
     public static final int MOST_DELAY_MS = 1_000;
 
+    /** How often a worker repeats it. */
+    public static final long REPEATED_MS = 1_000;
+
+    /** The same in a large pool, while the worker is well and no lane wants its slots. */
+    public static final long RESTING_MS = 4_000;
+
     /** How the one trouble begins that a waiting task's explanation names too. */
     public static final String NO_CPU_CGROUP = "cannot slow commands, as it has no CPU cgroup";
   }

@@ -21,6 +21,9 @@ public record Standing(
   /** A borrower keeps this much of its slots, if its lane pays for that much. */
   public static final float FLOOR = 0.1f;
 
+  private static final long MOST_PATIENCE_MS = 25;
+  private static final long LENGTHS_IN_PATIENCE = 200;
+
   public Standing(float weight, boolean guaranteed, boolean modest) {
     this(weight, guaranteed, modest, weight >= FLOOR, 0);
   }
@@ -40,5 +43,13 @@ public record Standing(
 
   public double floor() {
     return paysFloor ? FLOOR : Math.min(FLOOR, weight);
+  }
+
+  /**
+   * How long such a task's claim or result may wait for others to share its commit. Nobody waits
+   * for one task of a backlog, and its slot is idle for a quarter of a percent on average.
+   */
+  public long patienceMs() {
+    return modest ? 0 : Math.min(MOST_PATIENCE_MS, usualMs / LENGTHS_IN_PATIENCE);
   }
 }

@@ -129,7 +129,14 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
       return;
     }
     switch (envelope.body()) {
-      case MembershipMessage message -> membership.receive(envelope.from(), message);
+      case MembershipMessage message -> {
+        if (duties != null
+            && (message instanceof MembershipMessage.CheckedIn
+                || (message instanceof MembershipMessage.CheckIn checkIn && checkIn.hears()))) {
+          duties.router.checkedIn(envelope.from());
+        }
+        membership.receive(envelope.from(), message);
+      }
       case ReplicationMessage message -> replication.receive(envelope.from(), message);
       default -> {
         if (duties != null) {

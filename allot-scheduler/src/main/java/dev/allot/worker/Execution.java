@@ -39,6 +39,9 @@ final class Execution implements Tenant {
 
   private static final long LEAST_MISRECKONED_MS = 25;
 
+  /** With the wait for a review, this is just under the second after which its owner asks. */
+  private static final long CONFIRMED_AFTER_MS = 450;
+
   /** A task that has only just started holds nothing yet. */
   private static final long SETTLED_AFTER_MS = 250;
 
@@ -76,6 +79,9 @@ final class Execution implements Tenant {
   private long toldAtMs;
   private long givenWhenToldMs;
   private boolean mayHaveMissedNews;
+
+  /** It has told of something that its owner would not have guessed, and not repeated that. */
+  private boolean toldOfChange;
 
   Execution(
       Context context,
@@ -263,9 +269,14 @@ final class Execution implements Tenant {
     return allowanceMs - usedMs() > slots() * Worker.REVIEW_MS;
   }
 
-  void renew(WorkerMessage.Renewal renewal) {
+  /** A top-up is the occasion to repeat what may have been lost: always, unless {@code sparing}. */
+  void renew(WorkerMessage.Renewal renewal, boolean sparing) {
     standing = renewal.standing();
-    mayHaveMissedNews |= told != null && started() && renewal.allowanceMs() > allowanceMs;
+    mayHaveMissedNews |=
+        told != null
+            && started()
+            && renewal.allowanceMs() > allowanceMs
+            && (toldOfChange || !sparing);
     allowanceMs = Math.max(allowanceMs, renewal.allowanceMs());
   }
 
@@ -349,13 +360,26 @@ final class Execution implements Tenant {
     if (run == null || orphaned()) {
       return run == null && asked;
     }
+    return mayHaveMissedNews || changed();
+  }
+
+  /**
+   * Whether its owner would soon ask if it has arrived, which takes a commit and a message more.
+   */
+  boolean unconfirmed() {
+    return told == null
+        && run != null
+        && !orphaned()
+        && context.loop().nowMs() - arrivedAtMs >= CONFIRMED_AFTER_MS;
+  }
+
+  private boolean changed() {
     long sinceMs = (context.loop().nowMs() - toldAtMs) * slots();
     double reckonedMs = told == null ? sinceMs : told.usedMs() + told.pace() * (double) sinceMs;
     double givenOffMs =
-        (double) (run.givenMs() - givenWhenToldMs)
+        (double) (run().givenMs() - givenWhenToldMs)
             - (told == null ? 1 : told.speed()) * (double) sinceMs;
-    return mayHaveMissedNews
-        || !funded()
+    return !funded()
         || preemption() != (told == null ? Preemption.FORBIDDEN : told.preemption())
         || Math.abs(usedMs() - reckonedMs) > toleratedMs()
         || Math.abs(givenOffMs) > toleratedMs()
@@ -369,6 +393,12 @@ final class Execution implements Tenant {
   }
 
   OwnerMessage.Progress progress() {
+
+    toldOfChange =
+        run == null
+            || changed()
+            || (told != null && speed != told.speed())
+            || (toldOfChange && !mayHaveMissedNews);
     mayHaveMissedNews = false;
     toldAtMs = context.loop().nowMs();
     givenWhenToldMs = run == null ? 0 : run.givenMs();

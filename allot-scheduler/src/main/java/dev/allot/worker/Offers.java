@@ -4,7 +4,7 @@ import dev.allot.env.Context;
 import dev.allot.env.Runner;
 import dev.allot.routing.Router;
 import dev.allot.task.Offer;
-import dev.allot.task.OwnerMessage;
+import dev.allot.task.OwnerMessage.Spare;
 import dev.allot.task.Shape;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class Offers {
   /** A freed slot waits this long for the answer to an offer, before it is put to other use. */
   private static final long SETTLE_MS = 15;
-
-  /** While nothing changes, slots are offered again this often. */
-  private static final long REMIND_MS = 1_000;
 
   /** Longer tasks that end together do not foretell more ends, so no slot is offered ahead. */
   private static final long BRIEF_MS = 2_000;
@@ -44,6 +41,9 @@ final class Offers {
   private int toldDelayMs;
   private long toldHomeAtMs;
   private boolean settling;
+
+  /** Its home has had no use for its last offer, and will say when it has. */
+  private boolean unwanted;
 
   Offers(
       Context context,
@@ -97,10 +97,11 @@ final class Offers {
 
   void receive(WorkerMessage.Declined declined) {
     open.close(declined.serial(), declined.slots());
+    unwanted = !declined.poolFull();
 
     if (unoffered() != toldVacant) {
       settleSoon();
-    } else if (declined.poolFull() && toldVacant > 0 && retryMs < REMIND_MS / 4) {
+    } else if (declined.poolFull() && toldVacant > 0 && retryMs < Spare.REPEATED_MS / 4) {
       retryMs *= 2;
       settleAfter(retryMs);
     }
@@ -134,7 +135,10 @@ final class Offers {
     if (takesWork.getAsBoolean()) {
       delay.rehearseIfDue();
     }
-    tellHome(context.loop().nowMs() - toldHomeAtMs >= REMIND_MS);
+    boolean well = toldTrouble == null && toldDelayMs == 0;
+    boolean rests = unwanted && well && router.view().large() && router.view().level() >= 7;
+    tellHome(
+        context.loop().nowMs() - toldHomeAtMs >= (rests ? Spare.RESTING_MS : Spare.REPEATED_MS));
   }
 
   void settleSoon() {
@@ -183,13 +187,14 @@ final class Offers {
     int delayMs = delayMs();
     boolean news = vacant != toldVacant || isNews(delayMs) || !Objects.equals(trouble, toldTrouble);
     if (!spare.isEmpty() || news || (again && (trouble != null || delayMs > 0))) {
+      unwanted &= spare.isEmpty();
       toldDelayMs = delayMs;
       toldTrouble = trouble;
       toldVacant = vacant;
       toldHomeAtMs = context.loop().nowMs();
       router.send(
           router.homeOf(context.self()),
-          new OwnerMessage.Spare(vacant, spare, trouble, delayMs > 0 ? delayMs : null));
+          new Spare(vacant, spare, trouble, delayMs > 0 ? delayMs : null));
     }
   }
 

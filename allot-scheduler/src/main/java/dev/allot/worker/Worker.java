@@ -338,7 +338,7 @@ public final class Worker {
         room.pauseChanged(execution, true);
       }
       execution.setInTheWay(refusedLately && hardToCall(execution));
-      if (execution.hasNews()) {
+      if (execution.hasNews() || (router.view().large() && execution.unconfirmed())) {
         links.report(links.to(execution.shard), execution.progress());
       }
     }
@@ -361,7 +361,7 @@ public final class Worker {
       Execution execution = link.executions.get(renewal.claim());
       if (execution != null && !execution.orphaned()) {
         borrows |= !execution.borrows() && renewal.standing().paidPart() < 1;
-        execution.renew(renewal);
+        execution.renew(renewal, router.view().large());
         room.regraded(execution);
         if (execution.paused()) {
           pauseOrResume(List.of(execution));

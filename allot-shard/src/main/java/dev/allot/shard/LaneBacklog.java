@@ -20,6 +20,7 @@ import dev.allot.shard.queue.OpenTask;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.task.Offer;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
@@ -177,7 +178,10 @@ public final class LaneBacklog implements Backlog {
 
     @Override
     public void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
-      batch.guarded(() -> claims.grant(queue, worker, slots, standing, urgency, offer));
+      // A worker that has made no offer keeps no room for it meanwhile.
+      claims.inItsTime(
+          offer == Offer.NONE ? null : standing,
+          () -> batch.guarded(() -> claims.grant(queue, worker, slots, standing, urgency, offer)));
       state.changed(lanePart);
     }
 

@@ -39,6 +39,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ColdReads;
 import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.store.SharedCommits;
 import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.shard.usage.ChargeTally;
 import dev.allot.shard.usage.LaneUsage;
@@ -112,6 +113,7 @@ public final class Shard {
       Router router,
       Pace pace,
       TrackRecords trackRecords,
+      SharedCommits commits,
       Runnable onChange) {
     this.id = id;
     this.log = log;
@@ -147,7 +149,17 @@ public final class Shard {
     waitHistory = new WaitHistory(state, batch);
     history = new UsageHistory(state, batch, loop.wallMs());
     claims =
-        new Claims(state, backlog, results, history, outbox, trackRecords, router, onChange, loop);
+        new Claims(
+            state,
+            backlog,
+            results,
+            history,
+            outbox,
+            trackRecords,
+            commits,
+            router,
+            onChange,
+            loop);
     Cancellations cancellations =
         new Cancellations(state, batch, backlog, claims, results, pace, loop);
     jobs =
@@ -469,7 +481,8 @@ public final class Shard {
 
   /** No caller holds a queue now, so some may leave memory. */
   private void balance(boolean allLanes) {
-    boolean loaded = parking.balance(allLanes ? state.laneParts.values() : state.lanesOfChangedQueues());
+    boolean loaded =
+        parking.balance(allLanes ? state.laneParts.values() : state.lanesOfChangedQueues());
     flush();
     if (loaded) {
       loop.atEndOfTurn(onChange);

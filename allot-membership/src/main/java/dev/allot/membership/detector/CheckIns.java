@@ -54,9 +54,11 @@ public final class CheckIns {
     long unansweredSinceMs = NEVER;
     boolean everAnswered;
     boolean refused;
+    boolean crowded;
 
     // What the last check-in said.
     boolean hears;
+    long periodMs = PERIOD_MS;
     PeerId briefer = PeerId.ANY;
   }
 
@@ -135,8 +137,35 @@ public final class CheckIns {
     }
     // More packets tell sooner whether this machine keeps losing them.
     return link.unansweredSinceMs == NEVER && self.loss() != PacketLoss.Degree.SOME
-        ? PERIOD_MS
+        ? (calm() ? link.periodMs : PERIOD_MS)
         : ASK_AGAIN_MS;
+  }
+
+  /** Whether it has just its usual two, and both answer. */
+  private boolean calm() {
+    return links.size() == Watchers.PER_WORKER
+        && self.is(Member.State.UP)
+        && self.loss() == PacketLoss.Degree.NONE
+        && links.values().stream()
+            .allMatch(
+                link ->
+                    heard(link)
+                        && (link.unansweredSinceMs == NEVER
+                            || self.nowMs() - link.unansweredSinceMs < Heartbeats.TICK_MS / 2));
+  }
+
+  /** Crowded watchers take turns, so that the worker still hears of the pool every second. */
+  private long nextPeriodMs(Link link) {
+    boolean inTurn =
+        link.crowded
+            && calm()
+            && links.values().stream()
+                .anyMatch(
+                    other ->
+                        other != link
+                            && Math.abs(other.sentAtMs + other.periodMs - self.nowMs() - PERIOD_MS)
+                                < PERIOD_MS * 5 / 8);
+    return inTurn ? 2 * PERIOD_MS : PERIOD_MS;
   }
 
   private boolean silent(Link link) {
@@ -152,13 +181,14 @@ public final class CheckIns {
 
   private void checkIn(Member watcher, Link link, PeerId briefer) {
     long now = self.nowMs();
+    link.periodMs = nextPeriodMs(link);
     link.sentAtMs = now;
     link.hears = heard(link);
     link.briefer = briefer;
     if (link.unansweredSinceMs == NEVER) {
       link.unansweredSinceMs = now;
     }
-    long nextInMs = Math.max(PERIOD_MS + health.allowanceMs(), warmAtMs - now);
+    long nextInMs = Math.max(link.periodMs + health.allowanceMs(), warmAtMs - now);
     CheckIn checkIn = new CheckIn(self.epoch(), now, nextInMs, link.hears, briefer, self.address());
     // If all the voters have restarted, only a successor can tell this worker so.
     self.send(watcher.address(), silent(link) ? PeerId.ANY : watcher.id(), checkIn);
@@ -178,6 +208,7 @@ public final class CheckIns {
       liveness.heardOfMajority(answer.echoMs() - answer.majorityAgeMs());
     }
     answeredAtMs = now;
+    link.crowded = answer.crowded() != null;
     link.everAnswered = true;
     link.refused = false;
     link.unansweredSinceMs = NEVER;

@@ -46,6 +46,9 @@ public final class WatchedWorkers {
 
   private static final long CALL_AGAIN_MS = 10_000;
 
+  /** Their check-ins take about 5% of a core. See journal/fewer-packets.md. */
+  private static final int MANY_WORKERS = 400;
+
   private final Self self;
   private final LocalHealth health;
   private final VoterLiveness liveness;
@@ -154,10 +157,16 @@ public final class WatchedWorkers {
       entry.heardAt = checkIn.replyTo();
     }
     long majorityAgeMs = self.nowMs() - liveness.majorityAtMs();
+    boolean crowded = watchedWorkers.size() > MANY_WORKERS && self.view().level() >= 7;
     self.send(
         checkIn.replyTo(),
         from,
-        new CheckedIn(briefings.epochFor(from), checkIn.sentAtMs(), majorityAgeMs, self.address()));
+        new CheckedIn(
+            briefings.epochFor(from),
+            checkIn.sentAtMs(),
+            majorityAgeMs,
+            self.address(),
+            crowded ? true : null));
   }
 
   /** Tells workers what concerns them, unless another watcher can be relied on to do so. */

@@ -75,8 +75,14 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param epoch the least that the worker should have
    * @param majorityAgeMs for how long the watcher has not heard of a majority of the voters
+   * @param crowded true if it watches so many that they should come half as often, or else null
    */
-  record CheckedIn(long epoch, long echoMs, long majorityAgeMs, Address watcher)
+  record CheckedIn(
+      long epoch,
+      long echoMs,
+      long majorityAgeMs,
+      Address watcher,
+      @Since(7) @Nullable Boolean crowded)
       implements MembershipMessage {}
 
   /** Petitions on their way to a proposer. With none, it only asks for a receipt. */

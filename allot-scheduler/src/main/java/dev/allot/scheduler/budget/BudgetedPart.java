@@ -1,6 +1,5 @@
 package dev.allot.scheduler.budget;
 
-import dev.allot.scheduler.decider.Rest;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Loop;
@@ -16,6 +15,7 @@ import dev.allot.scheduler.decider.Budgets;
 import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PoolPicture;
+import dev.allot.scheduler.decider.Rest;
 import dev.allot.scheduler.decider.Rush;
 import dev.allot.task.Bid;
 import dev.allot.task.Offer;
@@ -45,7 +45,6 @@ public final class BudgetedPart {
   /** A decider renews a budget each second. */
   private static final long BUDGET_LAPSES_MS = 2_500;
 
-  
   private static final long THRIFTY_REPORT_MS = 150;
 
   /** A grant waits this long for permits from the lane's other shards. */
@@ -149,6 +148,7 @@ public final class BudgetedPart {
       return false;
     }
     obeyed = order.serial();
+    stir();
     purse.delegate(order.delegateMs());
     if (order.dueMs() > 0) {
       backlog.accrueDue((double) order.dueMs());
@@ -171,7 +171,6 @@ public final class BudgetedPart {
 
   /** Reads its backlog, and carries out the grants that it can. Answers whether any is left. */
   boolean refresh() {
-    restsUntilMs = 0;
     for (Backlog.Refusal refusal : backlog.takeRefusals()) {
       // A worker that has no room for a call may still have it for a grant, and one refusal may be
       // a race.
@@ -349,15 +348,19 @@ public final class BudgetedPart {
             || nowMs - toldAtMs >= rest().renewalMs()
             || told.congested() != congested()
             || told.waitingTasks() != backlog.waitingTasks()
-            || Math.abs(told.serving() - meter.servingSlots()) > PartReport.NOTICEABLE * Math.min(1, told.serving())
+            || Math.abs(told.serving() - meter.servingSlots())
+                > PartReport.NOTICEABLE * Math.min(1, told.serving())
             || !sameCounts(shapes());
-    if (mustReport || hungry() || !avoid.isEmpty()) {
-      return true;
+    boolean acts = hungry() || !avoid.isEmpty();
+    if (rest().any()
+        && !acts
+        && !repays
+        && meter.claimedSlots() == meter.activeSlots().size()
+        && backlog.canFund()) {
+      long reportAtMs = (mustReport ? nowMs : toldAtMs) + rest().renewalMs();
+      restsUntilMs = Math.min(reportAtMs, renewals.nextDueMs());
     }
-    if (rest().any() && !repays && meter.claimedSlots() == meter.activeSlots().size() && backlog.canFund()) {
-      restsUntilMs = Math.min(toldAtMs + rest().renewalMs(), renewals.nextDueMs());
-    }
-    return false;
+    return mustReport || acts;
   }
 
   /** That which its decider last allowed. */
@@ -531,7 +534,12 @@ public final class BudgetedPart {
     // A backlog that runs on its other shards has not just woken, and can wait for its decider.
     long calls = pool.backlogged(lane) && pool.running(lane) >= pool.due(lane) / 2 ? 0 : slots;
     return new PartOrder.Budget(
-        slots, calls, Float.POSITIVE_INFINITY, new Standing(weight, guaranteed, modest), modest, null);
+        slots,
+        calls,
+        Float.POSITIVE_INFINITY,
+        new Standing(weight, guaranteed, modest),
+        modest,
+        null);
   }
 
   private double sure(Shape shape) {

@@ -69,7 +69,11 @@ public final class BudgetedParts {
       ToLongFunction<Shape> permits) {
     BudgetedPart part = new BudgetedPart(shard, lane, purse, meter, backlog, permits, this);
     parts.put(new Key(shard, lane), part);
-    backlog.watch(() -> changed.add(part));
+    backlog.watch(
+        () -> {
+          part.stir();
+          changed.add(part);
+        });
     changed.add(part);
     return part;
   }

@@ -1,6 +1,7 @@
 package dev.allot.scheduler.decider;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.task.Bid;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -48,7 +48,6 @@ final class Decider {
   /** Shards with more tasks than this take equal turns. */
   private static final int SHORT_QUEUE = 8;
 
-  
   private static final long RESERVATION_RENEWED_MS = 400;
   private static final long KEPT_MS = 1_000;
 
@@ -68,6 +67,7 @@ final class Decider {
   private final Evictor evictor;
   private final LaneGauges gauges = new LaneGauges();
   private final StartShare starts = new StartShare();
+
   /** Whether its tasks have changed since its last tick. */
   private boolean stirred = true;
 

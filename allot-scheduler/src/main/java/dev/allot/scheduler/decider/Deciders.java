@@ -30,8 +30,6 @@ public final class Deciders {
   /** Passing an offer on takes time, and news of other lanes is late. */
   private static final float MARGIN_MS = 300;
 
-  
-
   final DeciderMail mail;
   final AskingTurns turns = new AskingTurns();
 
@@ -98,6 +96,7 @@ public final class Deciders {
   }
 
   /** Call it when the picture has new gossip. */
+  @SuppressWarnings("ReferenceEquality") // A report that still stands is the same object.
   public void gossipHeard() {
     if (pool.reports().size() < 2 * Rest.LANES_IN_TICK) {
       booked.clear();
@@ -368,7 +367,7 @@ public final class Deciders {
     if (lanes.values().removeIf(which.negate()) || groupedBy != pool.deciders()) {
       groupedBy = pool.deciders();
       changed.removeIf(decider -> lanes.get(decider.lane) != decider);
-      
+
       families.clear();
       lanes.values().forEach(decider -> familyOf(decider.lane).add(decider));
     }

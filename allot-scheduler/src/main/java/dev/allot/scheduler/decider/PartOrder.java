@@ -34,7 +34,12 @@ public record PartOrder(
    * @param rest null unless the lane may rest
    */
   public record Budget(
-      long slots, long callSlots, float pacedSlots, Standing standing, boolean owed, @Since(7) @Nullable Rest rest) {
+      long slots,
+      long callSlots,
+      float pacedSlots,
+      Standing standing,
+      boolean owed,
+      @Since(7) @Nullable Rest rest) {
     public Rest restOrNone() {
       return rest == null ? Rest.NONE : rest;
     }

@@ -46,7 +46,6 @@ public record PartReport(
   /** A smaller change in what it serves is no news, as a part of that or of one slot. */
   public static final double NOTICEABLE = 0.02;
 
-
   /**
    * Its tasks of one shape.
    *

@@ -295,7 +295,9 @@ public final class PoolPicture implements LaneReadings {
 
   /** The sure shares of tasks that fit only so many of the slots. */
   public SureShares sureShares(long slots) {
-    return slots == ring.slots() ? sureShares() : sureBySlots.computeIfAbsent(slots, _ -> new SureShares(tree, slots));
+    return slots == ring.slots()
+        ? sureShares()
+        : sureBySlots.computeIfAbsent(slots, _ -> new SureShares(tree, slots));
   }
 
   /** Null if the peer takes no tasks. */

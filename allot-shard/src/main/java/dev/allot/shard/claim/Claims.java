@@ -22,6 +22,7 @@ import dev.allot.shard.result.CommandText;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.state.ShardBacklog;
 import dev.allot.shard.state.ShardState;
+import dev.allot.shard.store.SharedCommits;
 import dev.allot.shard.usage.UsageHistory;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
@@ -62,6 +63,7 @@ public final class Claims {
   private final Runnable onWaiting;
   private final Loop loop;
   private final Adoptions adoptions;
+  private final SharedCommits commits;
 
   /** The requests of claims granted in this term, which saves reading them again. */
   private final Map<TaskRef, OpenTask> requests = new HashMap<>();
@@ -92,9 +94,11 @@ public final class Claims {
       UsageHistory usage,
       WorkerOrders outbox,
       TrackRecords trackRecords,
+      SharedCommits commits,
       Router router,
       Runnable onWaiting,
       Loop loop) {
+    this.commits = commits;
     this.router = router;
     this.onWaiting = onWaiting;
     this.state = state;
@@ -395,11 +399,21 @@ public final class Claims {
         expire(claim);
       } else if (holds(worker, claim)) {
         Outcome allowed = outcome.meteredAtMost(claim.mostUseMs(worker, loop.wallMs()));
-        whileOpen(Step.RECORD, claim, open -> record(worker, open, allowed));
+        Standing standing =
+            outcome.kind() == Outcome.Kind.RAN && claim.state() == Claim.State.RUNNING
+                ? state.queueOf(claim.task()).lanePart.meter().standing(claim.number())
+                : null;
+        inItsTime(
+            standing, () -> whileOpen(Step.RECORD, claim, open -> record(worker, open, allowed)));
         return;
       }
     }
     outbox.to(worker).recorded().add(outcome.claim());
+  }
+
+  /** Runs work for a task that stands so, or that is in a hurry if that is null. */
+  public void inItsTime(@Nullable Standing standing, Runnable work) {
+    commits.within(standing == null ? 0 : standing.patienceMs(), state.cache.batch, work);
   }
 
   private static boolean holds(PeerId worker, Claim claim) {

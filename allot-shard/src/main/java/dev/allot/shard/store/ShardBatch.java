@@ -44,6 +44,11 @@ public final class ShardBatch {
   private int uncommitted;
   private long appendedBytes;
   private boolean used;
+
+  /** Something in it cannot wait. */
+  private boolean pressing;
+
+  private boolean unhurried;
   private boolean lost;
   private boolean withheld;
 
@@ -220,8 +225,20 @@ public final class ShardBatch {
   /** Makes sure that the batch is appended, for changes that only the journal will carry. */
   public void use() {
     used = true;
+    pressing |= !unhurried;
     if (due()) {
       onDue.run();
+    }
+  }
+
+  /** Runs work whose writes do not make the batch due. The caller sees to a later {@link #use}. */
+  void withoutHurry(Runnable work) {
+    boolean before = unhurried;
+    unhurried = true;
+    try {
+      work.run();
+    } finally {
+      unhurried = before;
     }
   }
 
@@ -240,7 +257,7 @@ public final class ShardBatch {
 
   /** Whether it should be appended in this turn. */
   public boolean due() {
-    return used && (uncommitted < MAX_UNCOMMITTED || bytes >= MAX_GATHERED_BYTES);
+    return used && ((pressing && uncommitted < MAX_UNCOMMITTED) || bytes >= MAX_GATHERED_BYTES);
   }
 
   public void append() {
@@ -253,6 +270,7 @@ public final class ShardBatch {
     appendedBytes += size;
     bytes = 0;
     used = false;
+    pressing = false;
     number++;
     uncommitted++;
     write(writes, () -> committed(actions, size));
