@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Job;
 import dev.allot.api.Since;
+import dev.allot.shard.model.ItemFront.Row;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ public record QueueRow(
     long heldTasks,
     @Nullable JobControl control,
     boolean begun,
-    ItemFront.@Nullable Row items,
+    @Nullable Row items,
     boolean watched,
     @Since(6) @Nullable Long lastFailureBlock) {
 
