@@ -42,6 +42,9 @@ public record Shape(
   public static final Shape PLAIN =
       new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false, null, null);
 
+  /** Stands for any task, so it also fits the workers that are bound to a lane. */
+  public static final Shape ANY = PLAIN.within(ANY_LANE);
+
   /** A task that needs this label has one device for each of its slots. */
   private static final String DEVICE_LABEL = "gpu";
 

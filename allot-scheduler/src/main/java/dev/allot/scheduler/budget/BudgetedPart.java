@@ -517,7 +517,7 @@ public final class BudgetedPart {
       return budget;
     }
     LaneSettings settings = pool.settings(lane);
-    double sure = sure(lines.isEmpty() ? Shape.PLAIN : lines.getFirst().shape());
+    double sure = sure(lines.isEmpty() ? Shape.ANY : lines.getFirst().shape());
     boolean plain = settings.slowable() && lines.stream().noneMatch(line -> fit(line).scarce());
     double share =
         plain && pool.complete() && loop.nowMs() - wokeAtMs >= Budgets.WAKING_MS
@@ -549,7 +549,7 @@ public final class BudgetedPart {
   private boolean mayStartWithin(long slots) {
     long most =
         rush.shared(loop.nowMs())
-            ? Math.min(slots, Budgets.spare(Math.max(1, sure(Shape.PLAIN)), pool.settings(lane)))
+            ? Math.min(slots, Budgets.spare(Math.max(1, sure(Shape.ANY)), pool.settings(lane)))
             : slots;
     return meter.heldSlots() + meter.efficiency() <= (double) most + Shares.ROUNDING
         && !meter.windowFull()

@@ -24,7 +24,7 @@ final class LaneDebt {
 
   private static final int MOST_SHAPES = 8;
 
-  /** How much of the debt arose while tasks of each shape waited. Plain tasks fit any peer. */
+  /** How much of the debt arose while tasks of each shape waited. */
   private final Map<Shape, Double> owedToMs = new LinkedHashMap<>();
 
   private double owedMs;
@@ -35,7 +35,7 @@ final class LaneDebt {
   /** A new decider takes up the debt that the last one gossiped. */
   LaneDebt(double owedMs) {
     this.owedMs = owedMs;
-    owedToMs.put(Shape.PLAIN, owedMs);
+    owedToMs.put(Shape.ANY, owedMs);
   }
 
   double owedMs() {
@@ -54,7 +54,7 @@ final class LaneDebt {
               shape ->
                   owedToMs.containsKey(shape) || owedToMs.size() < MOST_SHAPES
                       ? shape
-                      : Shape.PLAIN)
+                      : Shape.ANY)
           .distinct()
           .forEach(shape -> owedToMs.merge(shape, over * elapsedMs, Double::sum));
     }

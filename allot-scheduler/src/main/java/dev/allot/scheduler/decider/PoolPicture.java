@@ -379,8 +379,12 @@ public final class PoolPicture implements LaneReadings {
         report
             .blocked()
             .forEach(
-                each -> shapes.add(each.obstacle() == Obstacle.CAP ? Shape.PLAIN : each.shape()));
+                each -> shapes.add(each.obstacle() == Obstacle.CAP ? Shape.ANY : each.shape()));
       }
+    }
+    // Or one debt would count twice on the same peers.
+    if (shapes.contains(Shape.ANY)) {
+      shapes.remove(Shape.PLAIN);
     }
     return shapes;
   }
