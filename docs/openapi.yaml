@@ -781,7 +781,7 @@ paths:
   /v1/workers/{peer}/drain:
     post:
       operationId: drainWorker
-      summary: Drain a worker that joined by token, and so serves no API.
+      summary: Drain a worker, which serves no API itself.
       parameters:
         - name: peer
           in: path
@@ -1730,6 +1730,7 @@ components:
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
         preemptible: {type: boolean, description: "If true, its tasks may be evicted while it borrows. Lanes under it inherit this, unless they have their own."}
         file_quota: {type: string, description: "The most that it keeps in the file store, such as 2T. Each lane under it inherits this. By default 100G."}
+        jobs_may_submit: {type: boolean, description: "Whether a Slurm job's token works in the job's whole lane. Each lane under it inherits this. By default it does, except on a worker that joined by token."}
         lost_after: {type: string, description: "The longest that a task waits for its silent peer, such as 90s, or 0. Each lane under it inherits this. By default 5m."}
         suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or suspended for another task. They may still borrow. A peer that loses contact still suspends them."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}

@@ -40,6 +40,8 @@ class Peer:
         self.data = folder / "disks" / self.host / "data"
         self.log = folder / f"{self.host}.log"
         self.key = folder / "disks" / "pool.key"
+        # A worker's token and the pool's certificate, in place of the key.
+        self.joins_with: tuple[Path, Path] | None = None
         # Once it is set, every start runs it.
         self.allot: Path | None = None
         self.join: list[str] = []
@@ -58,6 +60,10 @@ class Peer:
         self._killed: set[int] = set()
         self._run_logs: list[Path] = []
         self.data.parent.mkdir(parents=True)
+
+    @property
+    def is_worker(self) -> bool:
+        return "--worker-only" in self.options
 
     def is_running(self) -> bool:
         return self._process is not None and self._process.returncode is None
@@ -78,9 +84,12 @@ class Peer:
         # A kill can cut a file's last line, so each start has a file of its own.
         self._run_logs.append(self.log.with_suffix(f".runs{len(self._run_logs)}"))
         self._run_logs[-1].touch()
+        identity = ["--key", str(self.key)]
+        if self.joins_with:
+            identity = ["--join-token", str(self.joins_with[0]), "--ca", str(self.joins_with[1])]
         command = [
             *cgroup.alone(self.host, cpu.pinned(self.cpus, named)),
-            *(str(allot), "peer", "--key", str(self.key), "--data", str(self.data)),
+            *(str(allot), "peer", *identity, "--data", str(self.data)),
             *("--listen", self.address, "--http", urlsplit(self.url).netloc),
             *("--join", ",".join(self.join), "--slots", str(self.slots), *self.options),
             *("--record-runs", str(self._run_logs[-1])),

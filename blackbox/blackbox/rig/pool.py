@@ -53,8 +53,13 @@ class Pool:
         self.allot("keygen", self.key)
 
     @property
+    def stable(self) -> list[Peer]:
+        """Only these serve the API."""
+        return [peer for peer in self.peers if not peer.is_worker]
+
+    @property
     def urls(self) -> list[str]:
-        return [peer.url for peer in self.peers]
+        return [peer.url for peer in self.stable]
 
     def found(self, founders: list[Peer]) -> None:
         """The other peers know only the founders, and join when they are started."""
@@ -69,6 +74,15 @@ class Pool:
     def init(self, peer: Peer, *options: str) -> subprocess.CompletedProcess[str]:
         lanes = str(self._lane_file)
         return self.allot("init", "--url", peer.url, "--key", self.key, "--lanes", lanes, *options)
+
+    def hand_out_token(self, name: str, workers: list[Peer], *bounds: str) -> None:
+        """From their next start, these join by a new token, and have no pool key."""
+        token, ca = (Path(self.key).with_name(f"{name}.{kind}") for kind in ("token", "crt"))
+        token.touch(0o600)
+        token.write_text(self.allot("token", "create", name, "--worker", *bounds).stdout)
+        ca.write_text(self.allot("cert", "--key", self.key).stdout)
+        for worker in workers:
+            worker.joins_with = token, ca
 
     def leave_loopback(self) -> None:
         """Gives the peers, before they start, client addresses at which they must serve HTTPS."""
@@ -95,7 +109,8 @@ class Pool:
         peer.may_exit = True
         self._recorder.mark("drain", host=peer.host)
         limit = [] if within_s is None else ["--within", f"{within_s}s"]
-        drain = self.allot("drain", "--url", peer.url, *limit)
+        which = [peer.address] if peer.is_worker else ["--url", peer.url]
+        drain = self.allot("drain", *which, *limit)
         if drain.returncode:
             raise StuckError(f"allot drain: {drain.stderr}")
 
@@ -224,7 +239,7 @@ class Pool:
             if ready.status != 200:
                 return f"{peer.host} is not ready: {ready.reply}"
         epochs = set()
-        for peer in members:
+        for peer in (each for each in members if not each.is_worker):
             status = self.status(peer)
             if not status:
                 return f"{peer.host} gives no status"

@@ -27,14 +27,19 @@ FIRST = "cat src/* | cksum >out; echo {} $ALLOT_ATTEMPT >>out; echo spoilt >src/
 
 
 def _found(stage: Stage, store: FolderStore | S3Store, *options: str) -> tuple[Path, list[Peer]]:
-    """Returns the user's folder, which no peer can see, and the workers, which run all tasks."""
+    """Returns the user's folder, which no peer can see, and the workers, which run all tasks.
+
+    Half of those join by token, and have neither the store's address nor its key.
+    """
     home, workers = stage.folder / "disks" / "home", stage.pool.peers[STABLE:]
     home.mkdir()
     for peer in stage.pool.peers:
         peer.slots = 4 * (peer in workers)
-        peer.options = [*store.options, *options] + ["--worker-only"] * (peer in workers)
+        peer.options = [*options, *store.options * (peer not in workers[::2])]
+        peer.options += ["--worker-only"] * (peer in workers)
         peer.unmounted = home
     stage.found(stage.pool.peers[:STABLE], only_lane="others")
+    stage.pool.hand_out_token("fleet", workers[::2])
     stage.pool.heal()
     stage.recorder.mark("unrecorded", lane=LANE)
     stage.load.keep_backlog("others", 8, (100, 1000), commands=True)
@@ -143,7 +148,7 @@ def _map_reduce(stage: Stage, home: Path, workers: list[Peer], software: str) ->
     shutil.copytree(EXAMPLES / "map-reduce", home / "map-reduce")
     [recipe] = re.findall(r"(?s)cd map-reduce\n.*?(?=```)", (EXAMPLES / "README.md").read_text())
     recipe = recipe.replace("--env PATH", software)
-    env = {"ALLOT_URL": ",".join(stage.pool.urls[:STABLE]), "ALLOT_TOKEN": stage.pool.client.token}
+    env = {"ALLOT_URL": ",".join(stage.pool.urls), "ALLOT_TOKEN": stage.pool.client.token}
     env["PATH"] = f"{stage.build.allot.parent}:{os.environ['PATH']}"
     with (stage.folder / "example.log").open("wb") as log:
         user = subprocess.Popen(

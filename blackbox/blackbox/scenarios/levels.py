@@ -144,7 +144,7 @@ def upgrade_live(stage: Stage) -> None:
     late = [stage.rng.choice(pool.peers[:STABLE]), pool.peers[STABLE]]
     pool.kill(*late)
     _require_said(stage, "upgrade finish", 0, f"at level {level + 1}\\. Nothing is left")
-    for gateway in pool.others(*late):
+    for gateway in pool.others(*late, *pool.peers[STABLE:]):
         stage.store([_greeter(stage, 1000) for _ in range(10)], gateway)
     if not wait_until(lambda: all(_stamp(p) == level + 1 for p in pool.others(*late)), HEAL_S):
         raise StuckError("a member's folder does not get the new level")

@@ -30,7 +30,7 @@ def begin_full(stage: Stage, stable: int, orderly: bool = True) -> None:
 
 def _probe(stage: Stage) -> None:
     """Submits once to a peer that is ready, as through a load balancer."""
-    (peer,) = stage.pick(1)
+    peer = stage.rng.choice(stage.pool.stable)
     if stage.pool.client.get(peer.url, "/readyz").status == 200:
         task = stage.tasks.synthetic("web/search", 10)
         stage.send([task], peer)

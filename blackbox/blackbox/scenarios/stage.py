@@ -131,7 +131,9 @@ class Stage:
         return self.rng.sample(self.pool.peers, count)
 
     def send(self, requests: list[Json], peer: Peer | None = None) -> None:
-        self.load.send(self.pool.client, (peer or self.pick(1)[0]).url, requests)
+        self.load.send(
+            self.pool.client, (peer or self.rng.sample(self.pool.stable, 1)[0]).url, requests
+        )
 
     def store(self, requests: list[Json], peer: Peer | None = None) -> list[str]:
         """Sends until every task is stored, and gives their ids."""
@@ -159,7 +161,7 @@ class Stage:
         calls: list[Call] = []
 
         def answered() -> bool:
-            peer = self.rng.choice([p for p in self.pool.peers if p.is_running() and not p.paused])
+            peer = self.rng.choice([p for p in self.pool.stable if p.is_running() and not p.paused])
             calls.append(patient.call(peer.url, method, path, body, query))
             return calls[-1].status not in (503, NO_REPLY, NOT_CONNECTED)
 

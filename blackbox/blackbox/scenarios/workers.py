@@ -10,6 +10,7 @@ FIRST_TASK_S = 5
 ACCEPT_S = 1
 # Shorter than some of the tasks.
 NOTICE_S = 3
+REVOKED_S = 60
 
 
 def _found(stage: Stage) -> tuple[list[Peer], list[Peer]]:
@@ -52,8 +53,9 @@ def _require_no_trace(stage: Stage, stable: list[Peer]) -> None:
 
 @scenario(peers=10)
 def workers_vanish(stage: Stage) -> None:
-    """Seven workers join three stable peers. All go silent and lose their disks; new ones come."""
+    """Seven workers join, four by token. All go silent and lose their disks; new ones come."""
     stable, workers = _found(stage)
+    stage.pool.hand_out_token("fleet", workers[::2])
     slowest_s = max(_rent(stage, worker) for worker in workers)
     stage.limit("workers", "a new worker's first command took", slowest_s, FIRST_TASK_S)
     stage.wait(5)
@@ -104,6 +106,7 @@ def workers_leave(stage: Stage) -> None:
 def workers_get_notice(stage: Stage) -> None:
     """A worker that is drained within a time is gone by then, and its long tasks move."""
     stable, workers = _found(stage)
+    stage.pool.hand_out_token("fleet", workers[:1])
     stage.pool.heal()
     stage.wait(3)
     for worker in workers:
@@ -112,3 +115,45 @@ def workers_get_notice(stage: Stage) -> None:
         stage.pool.await_exit(worker)
         stage.limit("recovery", "the worker was gone after", now() - since, NOTICE_S)
     _require_no_trace(stage, stable)
+
+
+@scenario(peers=6)
+def workers_join_by_token(stage: Stage) -> None:
+    """Bound workers keep to their lane and outlast an outage. Revoked ones end with their tasks."""
+    pool = stage.pool
+    stable, (stolen, sibling, keyed) = _found(stage)
+    pool.hand_out_token("fleet", [stolen, sibling], "--lane", "batch", "--slots", "4")
+    pool.heal()
+    risks = str(pool.status(stable[0]).get("risks"))
+    named = keyed.host in risks and stolen.host not in risks
+    stage.require("workers", named, f"the status names only the worker with the key: {risks}")
+    for worker in stolen, keyed:
+        paths = "/v1/status", "/metrics"
+        codes = [pool.client.get(worker.url, path).status for path in paths]
+        stage.require("workers", codes == [503, 200], f"{worker.host} serves no API: {codes}")
+    stage.load.keep_backlog("web/ads", 40, (200, 1000), commands=True)
+
+    pool.kill(*stable)
+    stage.wait(5)
+    since = now()
+    pool.heal()
+    worked = wait_until(lambda: all(stage.has_worked(w, since) for w in (stolen, sibling)), HEAL_S)
+    stage.require("workers", worked, "they work again after an outage of the stable peers")
+
+    for worker, words in (stolen, f"revoke-worker {stolen.host}"), (sibling, "revoke fleet"):
+        worker.expect_refusal()
+        stage.recorder.mark("kill", host=worker.host)
+        since = now()
+        pool.allot("token", *words.split())
+        pool.await_exit(worker)
+        stage.limit("workers", "a revoked worker had ended after", now() - since, REVOKED_S)
+        stage.require(
+            "workers", worker.exit_code() == 2, f"it exits with 2: {worker.said()[-300:]}"
+        )
+    audit = pool.allot("audit").stdout
+    noted = "worker.revoke" in audit and "token.revoke" in audit
+    stage.require("workers", noted, f"both are in the audit log: {audit}")
+    stored, hosts = stage.load.stored(), (stolen.host, sibling.host)
+    lanes = {stored[e.id]["lane"] for e in stage.tasks.effects() if e.host in hosts}
+    stage.require("workers", lanes == {"batch"}, f"they ran only their token's lane: {lanes}")
+    pool.hand_out_token("next", [stolen, sibling])

@@ -46,6 +46,8 @@ public record Lanes(
    *     says otherwise, as {@link ByteSizes} reads it
    * @param lostAfter the longest that a task under it waits for its silent worker, unless a lane
    *     below says otherwise, as {@link Times} reads it
+   * @param jobsMaySubmit whether the token of a job under it works in the job's whole lane, unless
+   *     a lane below says otherwise. If none says, it does except on a worker that joined by token.
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
@@ -61,7 +63,8 @@ public record Lanes(
       @Nullable Boolean suspend,
       @Nullable Boolean preemptible,
       @Nullable String fileQuota,
-      @Since(7) @Nullable String lostAfter) {
+      @Since(7) @Nullable String lostAfter,
+      @Since(7) @Nullable Boolean jobsMaySubmit) {
     public Node(
         double weight,
         @Nullable Integer cap,
@@ -69,7 +72,8 @@ public record Lanes(
         @Nullable Integer shards,
         @Nullable Map<String, Node> lanes,
         @Nullable Long maxWaiting) {
-      this(weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null, null, null);
+      this(
+          weight, cap, paused, shards, lanes, maxWaiting, null, null, null, null, null, null, null);
     }
 
     public Node(
@@ -135,7 +139,8 @@ public record Lanes(
           suspend,
           preemptible,
           fileQuota,
-          time);
+          time,
+          jobsMaySubmit);
     }
 
     private Node with(
@@ -157,7 +162,8 @@ public record Lanes(
           slowable,
           evictable,
           quota,
-          lostAfter);
+          lostAfter,
+          jobsMaySubmit);
     }
 
     /** Those that are set, by their names in the lane file. */
@@ -174,6 +180,7 @@ public record Lanes(
       set.compute("preemptible", (_, _) -> preemptible);
       set.compute("file_quota", (_, _) -> fileQuota);
       set.compute("lost_after", (_, _) -> lostAfter);
+      set.compute("jobs_may_submit", (_, _) -> jobsMaySubmit);
       return set;
     }
 

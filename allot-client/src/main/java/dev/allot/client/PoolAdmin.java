@@ -272,6 +272,11 @@ public final class PoolAdmin {
     return failover.send(Call.get("/v1/keys")).as(Keys.class).keys();
   }
 
+  /** The same for a worker, from level 7 on. It fails unless the one with this id answers. */
+  public List<String> keysOfWorker(String id) {
+    return failover.send(Call.get("/v1/keys").with("peer", id)).as(Keys.class).keys();
+  }
+
   /**
    * Asks a peer to leave. The client must have that peer's URL alone, so that no other is asked.
    */

@@ -1,9 +1,13 @@
 package dev.allot.filestore;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.allot.api.JobInput;
 import dev.allot.api.Since;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.files.Collected;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +25,11 @@ public sealed interface FileCall {
 
   /** On whose behalf the worker asks. {@code after} is as in its launch. */
   @Since(7)
-  record ForAttempt(String task, int attempt, long lane, List<String> after) {}
+  record ForAttempt(String task, int attempt, long lane, List<String> after) {
+    static ForAttempt of(Runner.Launch launch) {
+      return new ForAttempt(launch.taskId(), launch.attempt(), launch.laneId(), launch.after());
+    }
+  }
 
   /** Asks whether the store serves. */
   @Since(7)
@@ -29,7 +37,12 @@ public sealed interface FileCall {
 
   /** What the job has collected that is at this place among the task's inputs. */
   @Since(7)
-  record ListInput(ForAttempt of, int place) implements FileCall {}
+  record ListInput(ForAttempt of, int place) implements FileCall {
+    static ListInput of(Runner.Launch launch, JobInput input) {
+      int place = requireNonNull(launch.process().files()).inputs().indexOf(input);
+      return new ListInput(ForAttempt.of(launch), place);
+    }
+  }
 
   @Since(7)
   record SizeOfSet(ForAttempt of, String set) implements FileCall {}
@@ -76,6 +89,27 @@ public sealed interface FileCall {
 
     static Result of(List<String> words) {
       return new Result(null, new byte[0], 0, words, List.of());
+    }
+
+    /** Throws what the hitch stands for. */
+    static Result of(Line line, FileCall call) throws IOException {
+      Result result;
+      try {
+        result = line.call(call);
+      } catch (IOException e) {
+        throw Thread.currentThread().isInterrupted()
+            ? e
+            : new FileSupply.Away("no stable peer serves it: " + e.getMessage());
+      }
+      if (result.hitch == null) {
+        return result;
+      }
+      String cause = result.words.getFirst();
+      throw switch (result.hitch) {
+        case NOT_YET -> new FileSupply.NotYet(cause);
+        case EXPIRED -> new JobOutputs.Expired(cause);
+        case AWAY -> new FileSupply.Away(cause);
+      };
     }
 
     public static Result failed(Hitch hitch, String cause) {

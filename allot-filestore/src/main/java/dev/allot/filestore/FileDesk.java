@@ -281,11 +281,12 @@ public final class FileDesk {
 
   private boolean isLifeOf(Credential worker, String peer) {
     View view = pool.view();
-    return view != null
-        && Stream.concat(
-                Stream.ofNullable(view.roster().onDisk(worker.disk())), view.gone().stream())
-            .anyMatch(
-                life -> worker.equals(life.credential()) && life.id().toString().equals(peer));
+    return worker.selfMade()
+        || (view != null
+            && Stream.concat(
+                    Stream.ofNullable(view.roster().onDisk(worker.disk())), view.gone().stream())
+                .anyMatch(
+                    life -> worker.equals(life.credential()) && life.id().toString().equals(peer)));
   }
 
   private static ApiException forbidden(String why) {

@@ -46,6 +46,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   private final HeapBudget heapOfCalls = HeapBudget.partOfHeap(HEAP_PARTS_OF_CALLS);
   private final TaskFiles tasks;
   private final Sweeper sweeper;
+  private volatile FileCall.@Nullable Line desk;
 
   private final StoredOutput output;
   private final OutputCopies copies;
@@ -110,7 +111,12 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     return tasks.collect(launch, folder, seenAs, onWait);
   }
 
-  /** Serves the workers that joined by token. */
+  /** For a worker that can make no call of the API. It still reads the store itself. */
+  public void listInputsThrough(FileCall.Line line) {
+    desk = line;
+  }
+
+  /** Serves the workers. */
   public FileDesk newDesk() {
     return new FileDesk(this::depot, store, outputs, output, pool);
   }
@@ -181,7 +187,10 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     @Override
     public List<Collected> outputsFor(FileLane lane, JobInput input, Runner.Launch launch)
         throws IOException {
-      return outputs.find(lane, input, launch);
+      FileCall.Line line = desk;
+      return line == null
+          ? outputs.find(lane, input, launch)
+          : FileCall.Result.of(line, FileCall.ListInput.of(launch, input)).collected();
     }
 
     @Override

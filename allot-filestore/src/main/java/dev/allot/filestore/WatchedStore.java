@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchedStore implements ObjectStore {
   private static final String PROBE = "probe";
-  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ObjectStore store;
   private final Supplier<@Nullable String> pool;
@@ -43,12 +43,12 @@ final class WatchedStore implements ObjectStore {
   private volatile boolean marked;
   private final AtomicBoolean probeWanted = new AtomicBoolean();
 
-  private interface Call<T extends @Nullable Object> {
+  interface Call<T extends @Nullable Object> {
     T make() throws IOException;
   }
 
   /** For how long calls have been open, and none has been answered. */
-  private static final class Silence {
+  static final class Silence {
     private int open;
     private long heardAtNanos;
 

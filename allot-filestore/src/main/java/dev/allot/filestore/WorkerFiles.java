@@ -20,7 +20,6 @@ import dev.allot.filestore.FileCall.ForAttempt;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
 import dev.allot.spec.FileSpec;
-import dev.allot.task.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +46,7 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   private final Log log;
   private final TaskFiles tasks;
   private final OutputCopies copies;
+  private final WatchedStore.Silence silence = new WatchedStore.Silence();
   private final NoFileStore none = new NoFileStore();
   private final ExecutorService copiers =
       Executors.newFixedThreadPool(
@@ -76,7 +76,8 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
 
   private void probe() {
     try {
-      if (away) {
+      // A small call tells a slow store from a silent one.
+      if (away || silence.nanos() >= WatchedStore.QUIET_NANOS) {
         var _ = call(new FileCall.ProbeStore());
         away = false;
       }
@@ -86,35 +87,18 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   }
 
   private FileCall.Result call(FileCall call) throws IOException {
-    FileCall.Result result;
     try {
-      result = line.call(call);
-    } catch (IOException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw e;
-      }
-      result =
-          FileCall.Result.failed(
-              FileCall.Hitch.AWAY, "no stable peer serves it: " + e.getMessage());
+      return silence.during(() -> FileCall.Result.of(line, call));
+    } catch (Away e) {
+      away = true;
+      log.sayRarely("file store", String.valueOf(e.getMessage()));
+      throw e;
     }
-    if (result.hitch() == null) {
-      return result;
-    }
-    String cause = result.words().getFirst();
-    throw switch (result.hitch()) {
-      case NOT_YET -> new NotYet(cause);
-      case EXPIRED -> new JobOutputs.Expired(cause);
-      case AWAY -> {
-        away = true;
-        log.sayRarely("file store", Outcome.STORE_AWAY + ": " + cause);
-        yield new Away(cause);
-      }
-    };
   }
 
   @Override
   public boolean reachable() {
-    return pool.hasFileStore() && !away;
+    return pool.hasFileStore() && !away && silence.nanos() <= WatchedStore.SILENT_NANOS;
   }
 
   @Override
@@ -214,18 +198,13 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
     @Override
     public List<Collected> outputsFor(FileLane lane, JobInput input, Runner.Launch launch)
         throws IOException {
-      int place = requireNonNull(launch.process().files()).inputs().indexOf(input);
-      return call(new FileCall.ListInput(attemptOf(launch), place)).collected();
+      return call(FileCall.ListInput.of(launch, input)).collected();
     }
 
     @Override
     public Depot collectorFor(FileLane lane, Runner.Launch launch, Set<String> reserved) {
       return new AttemptDepot(launch);
     }
-  }
-
-  private static ForAttempt attemptOf(Runner.Launch launch) {
-    return new ForAttempt(launch.taskId(), launch.attempt(), launch.laneId(), launch.after());
   }
 
   private final class AttemptDepot implements InputDepot {
@@ -236,7 +215,7 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
         new ConcurrentLinkedQueue<>();
 
     AttemptDepot(Runner.Launch launch) {
-      of = attemptOf(launch);
+      of = ForAttempt.of(launch);
     }
 
     @Override

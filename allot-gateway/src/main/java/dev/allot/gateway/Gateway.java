@@ -480,6 +480,11 @@ public final class Gateway {
   }
 
   public void finishUpgrade(Precondition condition, Reply<Upgrade> reply) {
+    if (router.view().isExcerpt()) {
+      throw new ApiException(
+          ApiError.Code.UNAVAILABLE,
+          "ask a stable peer, as this worker serves no API once the upgrade is finished");
+    }
     upgrades.finish(condition, reply);
   }
 

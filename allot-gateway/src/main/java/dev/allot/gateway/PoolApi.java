@@ -197,7 +197,7 @@ public interface PoolApi {
   /** Ends the credentials of the workers that go by this name. Answers with their join tokens. */
   void revokeWorker(String peer, Reply<List<String>> reply);
 
-  /** For a worker that joined by token. Any other peer is asked itself. */
+  /** For a worker, from level 7 on. Any other peer is asked itself. */
   void drainWorker(String peer, @Nullable Long withinMs, Reply<Boolean> reply);
 
   void revokeToken(String name, Reply<Revocation> reply);

@@ -51,7 +51,6 @@ import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.audit.AuditFilter;
-import dev.allot.task.AttemptToken;
 import dev.allot.view.JoinTerms;
 import java.util.List;
 import java.util.Map;
@@ -72,14 +71,23 @@ public final class TeamApi implements PoolApi {
           ApiError.Code.UNAVAILABLE,
           "the pool has gone back in time, and may have forgotten that a token was revoked, so teams' tokens are suspended until its operator has run `allot resume`");
 
+  private static final String CONFINED =
+      "Authorization: this job's token works only for its own task. For more, its lane needs `jobs_may_submit: true`";
+
   private final PoolApi pool;
   private final String subtree;
   private final boolean readOnly;
   private final Sender sender;
   private final boolean suspended;
 
-  /** Set for the token of an attempt. */
-  private final @Nullable String ownTask;
+  private final @Nullable Holder holder;
+
+  /**
+   * The running task whose token this is.
+   *
+   * @param confined the token works only for that task, and not in its whole lane
+   */
+  private record Holder(Task task, boolean confined) {}
 
   /** The empty subtree is the whole pool. */
   public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender) {
@@ -91,13 +99,13 @@ public final class TeamApi implements PoolApi {
   }
 
   /** What is left of a sender's rights for the token of one of its attempts. */
-  public static TeamApi ofAttempt(PoolApi senders, AttemptToken token) {
+  public static TeamApi ofAttempt(PoolApi senders, Task task, boolean confined) {
+    var holder = new Holder(task, confined);
     if (!(senders instanceof TeamApi team)) {
-      return new TeamApi(senders, token.lane(), false, Sender.ADMIN, false, token.task());
+      return new TeamApi(senders, task.lane(), false, Sender.ADMIN, false, holder);
     }
-    checkArgument(team.covers(token.lane()));
-    return new TeamApi(
-        team.pool, token.lane(), team.readOnly, team.sender, team.suspended, token.task());
+    checkArgument(team.covers(task.lane()));
+    return new TeamApi(team.pool, task.lane(), team.readOnly, team.sender, team.suspended, holder);
   }
 
   private TeamApi(
@@ -106,8 +114,8 @@ public final class TeamApi implements PoolApi {
       boolean readOnly,
       Sender sender,
       boolean suspended,
-      @Nullable String ownTask) {
-    this.ownTask = ownTask;
+      @Nullable Holder holder) {
+    this.holder = holder;
     this.suspended = suspended;
     this.pool = pool;
     this.subtree = subtree;
@@ -203,7 +211,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void enter(String id, ExecRequest request, Sender caller, Reply<EntryCalls.Pass> reply) {
-    if (ownTask != null && !ownTask.equals(id)) {
+    if (holder != null && !holder.task.id().equals(id)) {
       forbid(reply, "Authorization: a job's token can enter only its own task");
     } else if (mayChange(reply)) {
       ifOwn(id, reply, _ -> pool.enter(id, request, sender, reply));
@@ -246,7 +254,24 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
-    if (allowed(query.lane(), "lane", reply)) {
+    Task own = confinedTo();
+    if (own != null) {
+      // Slurm's commands find even their own job in a list.
+      pool.tasks(
+          query.inLane(subtree).ofJob(own.job()).withKey(own.key()).folding(false),
+          after,
+          limit,
+          reply.mapping(
+              page ->
+                  new TaskPage(
+                      page.tasks().stream()
+                          .filter(task -> task.id().equals(own.id()))
+                          .filter(task -> query.job() == null || query.job().equals(task.job()))
+                          .filter(task -> query.key() == null || query.key().equals(task.key()))
+                          .toList(),
+                      page.next(),
+                      page.unreachableShards())));
+    } else if (allowed(query.lane(), "lane", reply)) {
       pool.tasks(query.inLane(requireNonNullElse(query.lane(), subtree)), after, limit, reply);
     }
   }
@@ -281,7 +306,18 @@ public final class TeamApi implements PoolApi {
   @Override
   public void cancelJob(
       String lane, String job, @Nullable String revision, Reply<List<Job>> reply) {
-    if (mayChange(reply) && allowed(lane, "lane", reply)) {
+    if (isConfinedToJob(lane, job)) {
+      // As `scancel $SLURM_JOB_ID` does. An array has others' tasks.
+      Consumer<List<Job>> ifAlone =
+          found -> {
+            if (found.stream().mapToLong(Job::total).sum() > 1) {
+              forbid(reply, CONFINED);
+            } else if (mayChange(reply)) {
+              pool.cancelJob(lane, job, revision, reply);
+            }
+          };
+      pool.jobs(lane, job, Reply.of(ifAlone, reply::fail));
+    } else if (mayChange(reply) && allowed(lane, "lane", reply)) {
       pool.cancelJob(lane, job, revision, reply);
     }
   }
@@ -299,7 +335,10 @@ public final class TeamApi implements PoolApi {
   private Reply<Job> onlyOwnJob(Reply<Job> reply) {
     Consumer<Job> ifOwn =
         job -> {
-          if (Lane.within(job.lane(), subtree)) {
+          Task own = confinedTo();
+          if (own != null && !job.job().equals(own.job())) {
+            forbid(reply, CONFINED);
+          } else if (Lane.within(job.lane(), subtree)) {
             reply.ok(job);
           } else {
             forbid(
@@ -311,7 +350,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public void jobRevision(String lane, String job, Reply<String> reply) {
-    if (allowed(lane, "lane", reply)) {
+    if (isConfinedToJob(lane, job) || allowed(lane, "lane", reply)) {
       pool.jobRevision(lane, job, reply);
     }
   }
@@ -336,7 +375,7 @@ public final class TeamApi implements PoolApi {
       @Nullable String revision,
       @Nullable Sender caller,
       Reply<RerunProgress> reply) {
-    if (ownTask != null) {
+    if (holder != null) {
       forbid(reply, "Authorization: a job's token can run no job again");
     } else if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
       pool.rerunJob(rerun, revision, sender, reply);
@@ -491,7 +530,7 @@ public final class TeamApi implements PoolApi {
 
   @Override
   public PoolApi onlyIf(Precondition condition) {
-    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender, suspended, ownTask);
+    return new TeamApi(pool.onlyIf(condition), subtree, readOnly, sender, suspended, holder);
   }
 
   @Override
@@ -608,7 +647,10 @@ public final class TeamApi implements PoolApi {
   private void ifOwn(Task task, Reply<?> reply, Consumer<Task> action) {
     Consumer<String> onLane =
         lane -> {
-          if (Lane.within(lane, subtree)) {
+          Task own = confinedTo();
+          if (own != null && !task.id().equals(own.id())) {
+            forbid(reply, CONFINED);
+          } else if (Lane.within(lane, subtree)) {
             action.accept(task);
           } else {
             forbid(
@@ -619,7 +661,20 @@ public final class TeamApi implements PoolApi {
     pool.laneOf(task, Reply.of(onLane, reply::fail));
   }
 
+  private boolean isConfinedToJob(String lane, String job) {
+    Task own = confinedTo();
+    return own != null && subtree.equals(lane) && job.equals(own.job());
+  }
+
+  private @Nullable Task confinedTo() {
+    return holder != null && holder.confined ? holder.task : null;
+  }
+
   private boolean allowed(@Nullable String lane, String field, Reply<?> reply) {
+    if (confinedTo() != null) {
+      forbid(reply, CONFINED);
+      return false;
+    }
     boolean allowed = lane == null || Lane.within(lane, subtree);
     if (!allowed) {
       forbid(reply, field + ": this token is for lane " + subtree + ", not '" + lane + "'");

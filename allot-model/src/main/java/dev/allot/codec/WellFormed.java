@@ -1,6 +1,7 @@
 package dev.allot.codec;
 
 import java.lang.reflect.Method;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,19 +35,32 @@ public final class WellFormed {
     return switch (value) {
       case null -> false;
       case Number number -> Double.isFinite(number.doubleValue());
-      case List<?> list -> list.stream().allMatch(WellFormed::is);
-      case Map<?, ?> map ->
-          map.entrySet().stream().allMatch(each -> is(each.getKey()) && is(each.getValue()));
-      case Record whole ->
-          COMPONENTS.get(whole.getClass()).stream().allMatch(part -> has(whole, part));
+      case Collection<?> all -> areAll(all);
+      case Map<?, ?> map -> areAll(map.keySet()) && areAll(map.values());
+      case Record whole -> isWhole(whole);
       default -> true;
     };
   }
 
-  private static boolean has(Record whole, Component part) {
+  // Every report of every worker comes through here, so these use no streams.
+  private static boolean areAll(Collection<?> all) {
+    for (Object each : all) {
+      if (!is(each)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isWhole(Record whole) {
     try {
-      Object value = part.getter().invoke(whole);
-      return (value == null && part.mayBeNull()) || is(value);
+      for (Component part : COMPONENTS.get(whole.getClass())) {
+        Object value = part.getter().invoke(whole);
+        if (value == null ? !part.mayBeNull() : !is(value)) {
+          return false;
+        }
+      }
+      return true;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

@@ -3,7 +3,7 @@ package dev.allot.env;
 import dev.allot.api.Since;
 
 /**
- * Who a worker that joined by token is. Its certificate says so, and the handshake proves it.
+ * Who a worker is. Its certificate says so, and the handshake proves it.
  *
  * @param token the name of its join token
  * @param serial that token's, which no later one of the same name has
@@ -12,4 +12,11 @@ import dev.allot.api.Since;
  *     pose as the successor of another peer.
  */
 @Since(7)
-public record Credential(String token, long serial, String lane, long disk) {}
+public record Credential(String token, long serial, String lane, long disk) {
+  /** What a worker signs for itself with the pool key. It bounds nothing, and is in no view. */
+  public static final Credential OF_POOL_KEY = new Credential("", 0, "", 0);
+
+  public boolean selfMade() {
+    return equals(OF_POOL_KEY);
+  }
+}

@@ -1,6 +1,7 @@
 package dev.allot.env;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Best-effort delivery. A link opens on first use and closes when it has long been idle. It leads
@@ -38,11 +39,16 @@ public interface Network {
 
   /** The protocol's side of the network. */
   interface Listener {
-    /** From a holder of the pool key. */
+    /** From a peer that has shown the pool key. */
     void receive(Envelope envelope);
 
-    /** From a worker that joined by token, which may say anything. */
+    /** From a worker, which may say anything. */
     default void receive(Envelope envelope, Credential sender) {}
+
+    /** What this peer shows in its handshakes now. Null for the pool key. */
+    default @Nullable Credential credential() {
+      return null;
+    }
 
     /** Whether the holder of that credential may go by this id now. */
     default boolean admits(Credential holder, PeerId id) {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param preemptible its own setting; see {@link LaneTree#preemptible}
  * @param fileQuota its own setting; see {@link LaneTree#fileQuotaBytesOf}
  * @param lostAfterMs its own setting; see {@link LaneTree#lostAfterMsOf}
+ * @param jobsMaySubmit its own setting; see {@link LaneTree#jobsMaySubmit}
  */
 public record Lane(
     int id,
@@ -56,7 +57,8 @@ public record Lane(
     long heldSince,
     @Nullable Boolean preemptible,
     @Nullable String fileQuota,
-    @Since(7) @Nullable Long lostAfterMs) {
+    @Since(7) @Nullable Long lostAfterMs,
+    @Since(7) @Nullable Boolean jobsMaySubmit) {
 
   public static final int ROOT = 0;
   public static final int DEFAULT_SHARDS = 4;
@@ -102,6 +104,7 @@ public record Lane(
         -1,
         null,
         null,
+        null,
         null);
   }
 
@@ -127,7 +130,8 @@ public record Lane(
         heldSince,
         preemptible,
         fileQuota,
-        lostAfterMs);
+        lostAfterMs,
+        jobsMaySubmit);
   }
 
   /** With new permits, minted where the last were. */
@@ -169,7 +173,8 @@ public record Lane(
         newHeldSince,
         preemptible,
         fileQuota,
-        lostAfterMs);
+        lostAfterMs,
+        jobsMaySubmit);
   }
 
   /** This group, closed, with the settings of the lane that has or last had its path. */
@@ -195,7 +200,8 @@ public record Lane(
         heldSince,
         heir.preemptible,
         heir.fileQuota,
-        heir.lostAfterMs);
+        heir.lostAfterMs,
+        heir.jobsMaySubmit);
   }
 
   /** This leaf under a group of its own path, from which it inherits every setting. */
@@ -219,6 +225,7 @@ public record Lane(
         identity,
         cap == NO_CAP ? capMint : CapMint.byId(treeVersion),
         heldSince,
+        null,
         null,
         null,
         null);
@@ -254,7 +261,8 @@ public record Lane(
         heldSince,
         preemptible,
         fileQuota,
-        lostAfterMs);
+        lostAfterMs,
+        jobsMaySubmit);
   }
 
   /** Every number of shards that it has had, rising. */

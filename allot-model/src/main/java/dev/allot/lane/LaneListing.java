@@ -106,7 +106,8 @@ final class LaneListing {
             old == null ? entry.serial() : old.heldSince(),
             node.preemptible(),
             node.fileQuota(),
-            LaneRules.lostAfterMs(node));
+            LaneRules.lostAfterMs(node),
+            node.jobsMaySubmit());
     listed.put(lane.id(), lane);
     shards.forEach(shard -> shardLoad[shard] += entry.share() / shards.size());
     return lane;

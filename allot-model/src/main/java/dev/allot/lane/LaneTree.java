@@ -131,6 +131,7 @@ public final class LaneTree {
             0,
             null,
             null,
+            null,
             null);
     return new LaneTree(new Stored(0, List.of(root), 1, 0, List.of()));
   }
@@ -390,6 +391,11 @@ public final class LaneTree {
     return ms == null ? Lane.DEFAULT_LOST_AFTER_MS : ms;
   }
 
+  /** As the lane or the nearest group above it says. Null if none does. */
+  public @Nullable Boolean jobsMaySubmit(int id) {
+    return inherited(id, Lane::jobsMaySubmit);
+  }
+
   private <T> @Nullable T inherited(int id, Function<Lane, @Nullable T> setting) {
     T own = setting.apply(get(id));
     return own != null || id == Lane.ROOT ? own : inherited(get(id).parent(), setting);
@@ -440,7 +446,8 @@ public final class LaneTree {
         lane.neverSlowed() ? false : null,
         lane.preemptible(),
         lane.fileQuota(),
-        lane.lostAfterMs() == null ? null : Times.format(lane.lostAfterMs()));
+        lane.lostAfterMs() == null ? null : Times.format(lane.lostAfterMs()),
+        lane.jobsMaySubmit());
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a Slurm job holds in place of its sender's token. It is good while the attempt runs and the
- * sender's token holds, and only in the task's own lane. The pool stores none: it is sealed.
+ * sender's token holds, and at most in the task's own lane. The pool stores none: it is sealed.
  *
  * @param senderHash the hex SHA-256 of the sender's token
  */

@@ -130,4 +130,10 @@ public interface View {
   default int level() {
     return poolConfig().level();
   }
+
+  /** Whether it is a worker that serves no API, makes no call, and speaks only through the gate. */
+  default boolean gates(PeerId peer) {
+    Member member = member(peer);
+    return member != null && member.workerOnly() && level() >= JoinTerms.FROM_LEVEL;
+  }
 }

@@ -29,6 +29,8 @@ final class Departure {
     this.loop = loop;
     this.log = log;
     loop.execute(() -> peer.onLeave(grace.toMillis(), this::end));
+    loop.execute(
+        () -> peer.onDrainAsked(ms -> drain(ms == null ? null : Duration.ofMillis(ms), grace)));
   }
 
   /**

@@ -5,13 +5,17 @@ import dev.allot.env.Sealer;
 import dev.allot.exec.ProcessRunner;
 import dev.allot.log.Log;
 import dev.allot.node.api.Metrics;
+import dev.allot.node.api.Routes;
 import dev.allot.node.http.PoolCalls;
+import dev.allot.node.http.Route;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** What differs between a peer that has the pool key, and a worker that joins by token. */
@@ -30,6 +34,11 @@ sealed interface Front permits KeyHolder, TokenWorker {
       Log log) {
     Path cacheFolder() {
       return config.execConfig().folder().resolve("files");
+    }
+
+    List<Route> routesOfWorker() {
+      return Routes.ofWorker(
+          metrics, snapshot::ready, () -> CompletableFuture.supplyAsync(peer::waitingFor, loop));
     }
 
     PoolCalls pool() {

@@ -10,6 +10,7 @@ import dev.allot.node.api.ImageTags;
 import dev.allot.node.api.Routes;
 import dev.allot.node.api.StoredSecrets;
 import dev.allot.node.desk.Desk;
+import dev.allot.node.desk.DeskClient;
 import dev.allot.node.desk.WorkerAuthority;
 import dev.allot.node.http.AttemptTokens;
 import dev.allot.node.http.HttpServer;
@@ -19,11 +20,12 @@ import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.page.Page;
 import dev.allot.node.tls.HttpsCertificates;
 import dev.allot.node.tls.PeerTls;
-import dev.allot.task.AttemptToken;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The front of a peer that has the pool key: the API, the file store, and the desk for workers. */
 final class KeyHolder implements Front {
@@ -110,7 +112,7 @@ final class KeyHolder implements Front {
             snapshot::adminTokenHash,
             snapshot::isTeamToken,
             node.peer()::cutOff);
-    tokens.admitAttempts(new AttemptTokens(secrets, () -> snapshot.isAt(AttemptToken.FROM_LEVEL)));
+    tokens.admitAttempts(new AttemptTokens(secrets, snapshot::view));
     var http = new HttpServer(routes, tokens, snapshot::slow, node.metrics(), node.log());
     node.own().accept(http);
     var tls =
@@ -118,8 +120,39 @@ final class KeyHolder implements Front {
             ? HttpsCertificates.serving(() -> keys.key().identity(), endpoint.hosts())
             : null;
     String url = http.listen(config.http(), tls);
+    if (config.workerOnly()) {
+      closeAtLevel7(node, http, files, () -> wrapper.onceWrapped(keys.key().ids()));
+    }
     keys.follow();
     node.log().say("listening for peers on " + config.listen() + " and for clients on " + url);
-    RouteWarmUp.inBackground(routes, node.log());
+    if (!config.workerOnly()) {
+      RouteWarmUp.inBackground(routes, node.log());
+    }
+  }
+
+  /** Peers of level 6 accept only the pool key, and their clients may call a worker. */
+  private void closeAtLevel7(
+      Started node, HttpServer http, @Nullable PeerFiles files, Supplier<List<String>> keyIds)
+      throws IOException {
+    var desks = new DeskClient(node.config().listen(), node.config().join());
+    node.own().accept(desks);
+    List<Route> left = new ArrayList<>(node.routesOfWorker());
+    left.add(Routes.keysOfWorker(() -> String.valueOf(node.snapshot().self()), keyIds));
+    Runnable followView =
+        () -> {
+          View view = node.peer().view();
+          if (view == null || node.peer().credential() == null) {
+            return;
+          }
+          desks.follow(view);
+          if (!authority.signsForItself()) {
+            authority.signForItself();
+            http.serveOnly(left, Routes.NO_API);
+            if (files != null) {
+              files.listInputsThrough(call -> desks.useFiles(authority, call));
+            }
+          }
+        };
+    node.loop().execute(() -> node.loop().closeEveryTurnWith(followView));
   }
 }

@@ -69,11 +69,6 @@ final class PeerSnapshot {
         : place + "/" + count + " " + owner.url();
   }
 
-  boolean isAt(int level) {
-    View view = latest;
-    return view != null && view.level() >= level;
-  }
-
   boolean isTeamToken(String hash) {
     View view = latest;
     PoolConfig.TeamToken token = view == null ? null : view.poolConfig().token(hash);

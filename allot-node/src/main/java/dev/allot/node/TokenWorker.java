@@ -15,7 +15,6 @@ import dev.allot.peer.Peer;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -62,17 +61,7 @@ record TokenWorker(OwnCredential credential, NodeConfig.Joining options) impleme
             credential.follow(view, peer.dateMs());
           }
         };
-    node.loop()
-        .execute(
-            () -> {
-              node.loop().closeEveryTurnWith(followView);
-              peer.onDrainAsked(
-                  withinMs ->
-                      node.departure()
-                          .drain(
-                              withinMs == null ? null : Duration.ofMillis(withinMs),
-                              config.grace()));
-            });
+    node.loop().execute(() -> node.loop().closeEveryTurnWith(followView));
     credential.keepRenewed(node.departure()::expel);
     var files =
         new WorkerFiles(
@@ -83,13 +72,8 @@ record TokenWorker(OwnCredential credential, NodeConfig.Joining options) impleme
     String probes = "";
     if (config.http().port() != 0) {
       var nobody = new Tokens(node.pool(), List::of, () -> null, _ -> false, () -> false);
-      var http =
-          new HttpServer(
-              Routes.ofWorker(node.metrics(), node.snapshot()::ready),
-              nobody,
-              () -> false,
-              node.metrics(),
-              node.log());
+      var http = new HttpServer(List.of(), nobody, () -> false, node.metrics(), node.log());
+      http.serveOnly(node.routesOfWorker(), Routes.NO_API);
       node.own().accept(http);
       probes = " and for probes on " + http.listen(config.http(), null);
     }

@@ -17,6 +17,7 @@ import dev.allot.env.Environment;
 import dev.allot.env.Loop;
 import dev.allot.env.Network;
 import dev.allot.env.PeerId;
+import dev.allot.env.Sealer;
 import dev.allot.exec.account.TaskUsers;
 import dev.allot.exec.config.TaskLimits;
 import dev.allot.exec.image.PeerImages;
@@ -28,6 +29,7 @@ import dev.allot.log.Log;
 import dev.allot.membership.message.MembershipMessage;
 import dev.allot.node.desk.DeskClient;
 import dev.allot.node.desk.OwnCredential;
+import dev.allot.node.desk.WorkerAuthority;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
@@ -139,7 +141,7 @@ class JoinTokenTest {
         .isEqualTo("open\n");
     assertThat(Pem.identities(Files.readString(credentialFile())))
         .doesNotContainAnyElementsOf(PoolKey.load(folder.resolve("key")).identities());
-    assertThat(send(worker, "GET", "/v1/status", admin, "").statusCode()).isEqualTo(404);
+    assertThat(send(worker, "GET", "/v1/status", admin, "").body()).contains("serves no API");
     assertThat(
             send(
                     configs.getFirst(),
@@ -163,10 +165,21 @@ class JoinTokenTest {
   }
 
   @Test
-  void aTaskOutlastsANewPoolKey() throws Exception {
+  void aNewPoolKeyEndsOnlyTheCredentialsThatTheOldOneSigned() throws Exception {
     String id = running(submit(LONG));
+    NodeConfig keptUp = config("key", freeAddress(), 0, null, null);
+    start(keptUp);
+    eventually(() -> send(keptUp, "GET", "/v1/status", admin, "").body().contains("no API"));
+    PoolKey stolen = PoolKey.load(folder.resolve("key"));
+    var thief = new WorkerAuthority(stolen::identities, Sealer.NONE);
+    thief.signForItself();
+    var desks = new DeskClient(freeAddress(), join);
+    opened.push(desks);
+    assertThat(desks.useFiles(thief, new FileCall.ProbeStore()).hitch()).isNull();
+    assertThat(isAnsweredAs(thief, new PeerId(1), 60)).isTrue();
     String old = Files.readString(folder.resolve("key"));
-    String newId = PoolKey.generate(folder.resolve("new")).ids().getFirst();
+    PoolKey newKey = PoolKey.generate(folder.resolve("new"));
+    String newId = newKey.ids().getFirst();
     String next = Files.readString(folder.resolve("new"));
 
     for (String keys : List.of(old + next, next + old, next)) {
@@ -186,9 +199,19 @@ class JoinTokenTest {
                 .map(JoinTokenTest::poolKeysIn)
                 .filter(keys -> keys.size() == 1 && keys.getFirst().startsWith(newId))
                 .isPresent());
+    // It has heard of the new key, and so goes on with the handshake.
+    var informed =
+        new WorkerAuthority(
+            () -> List.of(stolen.identities().getFirst(), newKey.identities().getFirst()),
+            Sealer.NONE);
+    informed.signForItself();
+    assertThatThrownBy(() -> desks.useFiles(informed, new FileCall.ProbeStore()))
+        .hasMessageContaining("different pool key");
+    assertThat(isAnsweredAs(informed, new PeerId(2), 1)).isFalse();
     restartStablePeers();
     running(submit(LONG));
     assertThat(call("GET", "/v1/tasks/" + id, "").get("attempts").asInt()).isEqualTo(1);
+    eventually(() -> send(keptUp, "GET", "/readyz", "", "").statusCode() == 200);
   }
 
   @Test
@@ -277,6 +300,20 @@ class JoinTokenTest {
     String task = "{\"tasks\": [{\"lane\": \"%s\", \"sleep_ms\": 1}]}";
 
     assertThat(token).startsWith("allot_job_");
+    assertThat(send(peer, "GET", "/v1/tasks/" + id, token, "").statusCode()).isEqualTo(200);
+    assertThat(send(peer, "GET", "/v1/tasks", token, "").body()).contains(id).doesNotContain(other);
+    assertThat(
+            List.of(
+                send(peer, "POST", "/v1/tasks", token, task.formatted("a")),
+                send(peer, "GET", "/v1/tasks/" + other, token, ""),
+                send(peer, "POST", "/v1/tasks/" + other + "/cancel", token, ""),
+                send(peer, "GET", "/v1/results", token, ""),
+                send(peer, "GET", "/v1/files/sets/" + store("other") + "?lane=a", token, "")))
+        .allMatch(answer -> answer.body().contains("jobs_may_submit"));
+    call(
+        "PUT",
+        "/v1/lanes",
+        "{\"lanes\": {\"a\": {\"weight\": 1, \"jobs_may_submit\": true}, \"b\": {\"weight\": 1}}}");
     assertThat(send(peer, "POST", "/v1/tasks", token, task.formatted("a")).statusCode())
         .isEqualTo(200);
     assertThat(send(peer, "POST", "/v1/tasks", token, task.formatted("b")).statusCode())
@@ -296,7 +333,7 @@ class JoinTokenTest {
   }
 
   /** A watcher answers any check-in that it takes. */
-  private boolean isAnsweredAs(OwnCredential credential, PeerId id, int withinSeconds)
+  private boolean isAnsweredAs(PeerTls.Keyring credential, PeerId id, int withinSeconds)
       throws Exception {
     Address listen = freeAddress();
     var heard = new LinkedBlockingQueue<Envelope>();
@@ -420,7 +457,7 @@ class JoinTokenTest {
         List.of(),
         Map.of(),
         "",
-        joining != null,
+        files == null,
         Duration.ofSeconds(1),
         List.of(),
         false,

@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
@@ -13,6 +12,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.view.Amendment;
 import dev.allot.view.View;
 import dev.allot.worker.Orphans;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +35,7 @@ public final class Peer implements Network.Listener {
   private @Nullable IdleWatch idleWatch;
   private Consumer<Exit> onExit = _ -> {};
   private Consumer<@Nullable Long> onDrainAsked = _ -> {};
+  private @Nullable Credential credential;
   private boolean over;
   private boolean wasMember;
 
@@ -102,6 +103,11 @@ public final class Peer implements Network.Listener {
     if (present.duties() != null) {
       present.membership.propose(amendment);
     }
+  }
+
+  /** What keeps it from being ready, for an operator. */
+  public List<String> waitingFor() {
+    return present.waitingFor();
   }
 
   /** The pool's date, as far as this peer knows it. */
@@ -229,13 +235,23 @@ public final class Peer implements Network.Listener {
 
   @Override
   public void receive(Envelope envelope, Credential sender) {
-    Message believed =
-        WellFormed.is(envelope)
-            ? present.gate.check(sender, envelope.from(), envelope.body())
-            : null;
+    Message believed = present.gate.check(sender, envelope);
     if (believed != null) {
       present.receive(new Envelope(envelope.from(), envelope.to(), believed, envelope.pool()));
     }
+  }
+
+  /** A worker with the pool key has one from its first view of level 7 on. */
+  @Override
+  public @Nullable Credential credential() {
+    if (credential == null && config.workerOnly()) {
+      View view = view();
+      credential =
+          config.credential() == null && view != null && view.gates(id())
+              ? Credential.OF_POOL_KEY
+              : config.credential();
+    }
+    return credential;
   }
 
   @Override

@@ -6,9 +6,11 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.api.FileRules;
 import dev.allot.api.Step;
+import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Credential;
+import dev.allot.env.Envelope;
 import dev.allot.env.Message;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
@@ -26,8 +28,10 @@ import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
 import dev.allot.view.AccountsRefused;
 import dev.allot.view.Amendment;
+import dev.allot.view.ConfigAmendment;
 import dev.allot.view.JoinTokens;
 import dev.allot.view.Member;
+import dev.allot.view.OwnUrl;
 import dev.allot.view.PlannedStop;
 import dev.allot.view.ProbationChange;
 import dev.allot.view.StopAmendment;
@@ -38,8 +42,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one way in for what a worker says that joined by token. Whatever is not allowed here by name
- * is dropped, so a new kind of message is refused until somebody has thought about it. The shards
+ * The one way in for what a worker says, from level 7 on. Whatever is not allowed here by name is
+ * dropped, so a new kind of message is refused until somebody has thought about it. The shards
  * check what it says of a claim against that claim. See docs/internals/workers.md.
  */
 final class WorkerGate {
@@ -80,6 +84,9 @@ final class WorkerGate {
    * A worker that joined by token speaks with no other, unless that runs on a copy of its folder.
    */
   boolean admits(Credential holder, PeerId id) {
+    if (holder.selfMade()) {
+      return own == null && !id.joinedByToken();
+    }
     if (!id.mayBeOf(holder) || own != null) {
       return id.mayBeOf(holder) && holder.equals(own);
     }
@@ -92,8 +99,14 @@ final class WorkerGate {
     return tokens.termsOf(holder) != null && (member == null || holder.equals(member.credential()));
   }
 
-  /** Takes a {@link WellFormed} message. Returns as much of it as is believed, or null. */
-  @Nullable Message check(Credential holder, PeerId from, Message message) {
+  /** Returns as much of the message as is believed, or null. */
+  @Nullable Message check(Credential holder, Envelope envelope) {
+    if (!WellFormed.is(envelope)) {
+      refusals.note(envelope);
+      return null;
+    }
+    PeerId from = envelope.from();
+    Message message = envelope.body();
     if (!admits(holder, from)) {
       return null;
     }
@@ -103,8 +116,13 @@ final class WorkerGate {
           ? message
           : null;
     }
-    View view = requireNonNull(views.get());
-    Member self = view.member(from);
+    View view = views.get();
+    Member self = view == null ? null : view.member(from);
+    // One that has the pool key joins as any peer does, and may answer others that join.
+    if (holder.selfMade() && (self == null || message instanceof Knock)) {
+      return message;
+    }
+    requireNonNull(view);
     // These also come from one that is not a member yet, or is none any more.
     return switch (message) {
       case Knock knock -> knock(holder, from, knock, view);
@@ -135,6 +153,8 @@ final class WorkerGate {
       case ClockMessage.AskDate ask -> onlyIf(isOwn(ask.replyTo(), self), ask);
       case MembershipMessage.Doubt doubt ->
           onlyIf(doubt.peers().size() <= MOST_DOUBTED && mayDoubt(self.id()), doubt);
+      // Its answers to what was meant for a voter at its address.
+      case MembershipMessage _ when self.credential() == null -> null;
       default -> routed(self, message);
     };
   }
@@ -272,6 +292,7 @@ final class WorkerGate {
       case ProbationChange change -> change.members().equals(onlySelf);
       case StopAmendment.ReadyToStop ready -> ready.member().equals(self.id());
       case StopAmendment.StartsNothing broken -> broken.member().equals(self.id());
+      case OwnUrl _, ConfigAmendment.FileStoreTaken _ -> self.credential() == null;
       // It ends its own trial after a failed start, and calls off no operator's request.
       case StopAmendment.CancelLeave cancel ->
           cancel.peers().equals(onlySelf) && cancel.stamp() == null && self.plannedStop().failing();

@@ -82,7 +82,10 @@ final class Endpoint implements Network {
     for (int copies = fabric.copies(); copies > 0; copies--) {
       long delay =
           link.lastArrivalMicros - now + fabric.latenessMicros(envelope.body(), link.far.machine);
-      world.schedule(delay, new Delivery(link.far.machine, arriving, machine.credential()));
+      world.schedule(
+          delay,
+          new Delivery(
+              link.far.machine, arriving, listener == null ? null : listener.credential()));
     }
   }
 

@@ -84,7 +84,7 @@ public final class Machine {
     return traffic;
   }
 
-  /** Null if it has the pool key. */
+  /** Null unless it joins by token. */
   public @Nullable Credential credential() {
     return credential;
   }

@@ -40,6 +40,7 @@ public final class LaneFile {
           "preemptible",
           "file_quota",
           "lost_after",
+          "jobs_may_submit",
           "lanes");
 
   private final YamlFile yaml;
@@ -136,7 +137,8 @@ public final class LaneFile {
         yaml.scalar(fields, path, "suspend", "true or false", LaneFile::truth),
         yaml.scalar(fields, path, "preemptible", "true or false", LaneFile::truth),
         yaml.scalar(fields, path, "file_quota", "a size", text -> text),
-        yaml.scalar(fields, path, "lost_after", "a time", text -> text));
+        yaml.scalar(fields, path, "lost_after", "a time", text -> text),
+        yaml.scalar(fields, path, "jobs_may_submit", "true or false", LaneFile::truth));
   }
 
   private static double number(String text) {

@@ -30,8 +30,7 @@ public record CallNotes(PeerId self, Loop loop, Router router, RpcClient rpc) {
       @Nullable AuditStamp stamp, AuditAction action, int lane, String task, String detail) {
     LaneTree lanes = router.view().poolConfig().lanes();
     TaskId id = TaskId.parse(task);
-    // The gateway writes the entry for a worker that joined by token, which may make no call.
-    if (stamp != null && id != null && lanes.has(lane) && !self.joinedByToken()) {
+    if (stamp != null && id != null && lanes.has(lane) && !router.view().gates(self)) {
       send(id.shard(), AuditRecord.of(stamp, action, lanes.get(lane), task, detail), loop.nowMs());
     }
   }

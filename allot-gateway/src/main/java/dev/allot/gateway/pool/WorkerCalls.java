@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Revokes and drains workers that joined by token. They serve no API of their own. */
+/** Drains workers, which serve no API of their own, and revokes those that joined by token. */
 public record WorkerCalls(
     WholeViews whole, PeerCalls peers, ConfigEditor editor, RpcClient rpc, CallNotes notes) {
   private static final long TIMEOUT_MS = 2_000;
@@ -76,7 +76,7 @@ public record WorkerCalls(
         reply,
         view -> {
           List<Member> named =
-              named(view, name).stream().filter(each -> view.member(each.id()) != null).toList();
+              peers.find(view, name).stream().filter(each -> view.gates(each.id())).toList();
           if (named.size() != 1) {
             throw ApiException.invalid(
                 "peer: '%s' names %d running workers; give one's id".formatted(name, named.size()));

@@ -18,6 +18,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.task.TaskRules;
 import dev.allot.view.AuditStamp;
+import dev.allot.view.View;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -152,13 +153,14 @@ public final class RunCalls {
             reply::fail));
   }
 
-  /** Any other worker writes the audit entry itself. */
+  /** A worker can make no call. A stable peer writes the audit entry itself. */
   private Reply<Task> noting(
       AuditStamp stamp, AuditAction action, String detail, Reply<Task> reply) {
     return reply.mapping(
         task -> {
-          Lane lane = notes.router().view().poolConfig().lanes().leaf(task.lane());
-          if (lane != null && workerOf(task).joinedByToken()) {
+          View view = notes.router().view();
+          Lane lane = view.poolConfig().lanes().leaf(task.lane());
+          if (lane != null && view.gates(workerOf(task))) {
             notes.ofTask(stamp, action, lane.id(), task.id(), detail);
           }
           return task;

@@ -76,11 +76,14 @@ public final class Metrics implements HttpServer.Observer {
   }
 
   /** It tells nothing of the pool. */
-  ApiResponse pageOfProcess() {
+  ApiResponse pageOfWorker(boolean ready) {
     return new ApiResponse(
         HttpResponseStatus.OK.code(),
         PrometheusTextFormatWriter.CONTENT_TYPE,
-        () -> render(List.of()),
+        () ->
+            render(
+                List.of(
+                    gauge("allot_ready", "1 if this peer is a caught-up member.", ready ? 1 : 0))),
         0,
         Map.of());
   }

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The whole table of routes. {@code docs/openapi.yaml} describes it, and a test compares them. */
 public final class Routes {
+  /** It is a 503, so that a client goes on to its next URL. */
+  public static final ApiError NO_API =
+      new ApiError(
+          ApiError.Code.UNAVAILABLE,
+          "this peer is a worker, and serves no API; use the URLs of the stable peers");
+
   private record Probe(String status) {}
 
   private record Keys(List<String> keys) {}
@@ -82,15 +88,41 @@ public final class Routes {
     return routes;
   }
 
-  /** All that a worker serves that joined by token. It can check no token, so it asks for none. */
-  public static List<Route> ofWorker(Metrics metrics, BooleanSupplier ready) {
+  /** All that a worker serves. It can check no token, so it asks for none. */
+  public static List<Route> ofWorker(
+      Metrics metrics,
+      BooleanSupplier ready,
+      Supplier<CompletableFuture<List<String>>> waitingFor) {
+    Route.Handler explained =
+        _ ->
+            ready.getAsBoolean()
+                ? readiness(() -> true)
+                : waitingFor
+                    .get()
+                    .thenApply(why -> "this worker is not ready. " + String.join(" ", why))
+                    .thenApply(
+                        why -> ApiResponse.error(new ApiError(ApiError.Code.UNAVAILABLE, why)));
     return List.of(
         Route.get("/healthz", Access.ANYONE, _ -> health()),
-        Route.get("/readyz", Access.ANYONE, _ -> readiness(ready)),
+        Route.get("/readyz", Access.ANYONE, explained),
         Route.get(
             "/metrics",
             Access.ANYONE,
-            _ -> CompletableFuture.completedFuture(metrics.pageOfProcess())));
+            _ -> CompletableFuture.completedFuture(metrics.pageOfWorker(ready.getAsBoolean()))));
+  }
+
+  /** For a worker with the pool key. The caller names it, as workers may share a URL. */
+  public static Route keysOfWorker(Supplier<String> self, Supplier<List<String>> keyIds) {
+    Route.Handler answer =
+        in -> {
+          if (!self.get().equals(in.query("peer"))) {
+            throw new ApiException(
+                ApiError.Code.CONFLICT,
+                "peer: another worker answers here. Try again if it has just restarted; otherwise correct its --http-name");
+          }
+          return CompletableFuture.completedFuture(ApiResponse.json(new Keys(keyIds.get())));
+        };
+    return Route.get("/v1/keys", Access.ANYONE, answer).withQuery("peer");
   }
 
   /** One peer exports the pool's demand. A slow shard must not cost it its other metrics. */

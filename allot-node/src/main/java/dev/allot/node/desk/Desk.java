@@ -1,5 +1,7 @@
 package dev.allot.node.desk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -112,7 +114,7 @@ public final class Desk {
       throws IOException {
     int length = line.readLength(MOST_BYTES, IDLE);
     DeskCall small = length > SMALL_BYTES ? null : line.read(length, DeskCall.class, OF_TRANSFER);
-    if (small != null && !(small instanceof DeskCall.UseFiles)) {
+    if (small != null && !(small instanceof DeskCall.UseFiles use && use.takesTurn())) {
       line.write(answer(small, caller, worker), OF_TRANSFER);
       return;
     }
@@ -155,8 +157,12 @@ public final class Desk {
           new DeskCall.Verdict(
               null, Pem.of(authority.issue(authority.vouchFor(caller), key)), null);
       case DeskCall.UseFiles(FileCall use) -> {
-        Credential worker = known != null ? known : authority.vouchFor(caller);
-        var _ = authority.termsOf(worker);
+        // Its token may have been revoked since the handshake, or its pool key retired.
+        boolean ofToken = known != null && !known.selfMade();
+        Credential worker = ofToken ? requireNonNull(known) : authority.vouchFor(caller);
+        if (ofToken) {
+          var _ = authority.termsOf(worker);
+        }
         if (authority.hasExpired(caller)) {
           throw new ApiException(ApiError.Code.UNAVAILABLE, "the worker's certificate has expired");
         }

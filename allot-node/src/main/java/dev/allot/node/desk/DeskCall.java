@@ -22,7 +22,12 @@ public sealed interface DeskCall {
   record Renew(byte[] key) implements DeskCall {}
 
   @Since(7)
-  record UseFiles(FileCall call) implements DeskCall {}
+  record UseFiles(FileCall call) implements DeskCall {
+    /** A probe must not wait behind the transfers that it asks about. */
+    boolean takesTurn() {
+      return !(call instanceof FileCall.ProbeStore);
+    }
+  }
 
   /** It has one of its parts. The certificate is in PEM. */
   @Since(7)

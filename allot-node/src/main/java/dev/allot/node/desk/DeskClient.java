@@ -14,6 +14,8 @@ import dev.allot.node.net.Sockets;
 import dev.allot.node.net.StreamLinks;
 import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.PeerTls;
+import dev.allot.view.Member;
+import dev.allot.view.View;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -59,6 +61,7 @@ public final class DeskClient implements AutoCloseable {
   private final AtomicInteger turn = new AtomicInteger(new SecureRandom().nextInt(1 << 16));
   private final LoadingCache<Identity, SslContext> contexts =
       CacheBuilder.newBuilder().maximumSize(1).build(CacheLoader.from(PeerTls::forDesk));
+  private @Nullable View view;
   private volatile List<Address> members = List.of();
 
   /** Calls for files stay with one peer, which remembers what it has allowed. */
@@ -74,8 +77,15 @@ public final class DeskClient implements AutoCloseable {
     this.seeds = seeds;
   }
 
-  /** The stable peers that the view trusts. */
-  void knowOf(List<Address> stable) {
+  /** Call it on the loop. It calls the stable peers that the view trusts. */
+  @SuppressWarnings("ReferenceEquality")
+  public void follow(View next) {
+    if (next == view) {
+      return;
+    }
+    view = next;
+    List<Address> stable =
+        next.roster().stable().stream().filter(Member::sound).map(Member::address).toList();
     members = stable;
     if (usual != null && !stable.contains(usual)) {
       usual = null;
@@ -97,10 +107,14 @@ public final class DeskClient implements AutoCloseable {
     }
   }
 
-  FileCall.Result useFiles(Identity own, Predicate<X509Certificate> trusted, FileCall call)
-      throws IOException {
+  public FileCall.Result useFiles(PeerTls.Keyring keyring, FileCall call) throws IOException {
+    Predicate<X509Certificate> trusted =
+        far -> keyring.poolKeys().contains(Identity.fingerprintOf(far));
+    var use = new DeskCall.UseFiles(call);
     try {
-      turns.acquire();
+      if (use.takesTurn()) {
+        turns.acquire();
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted");
@@ -110,7 +124,7 @@ public final class DeskClient implements AutoCloseable {
         Address peer = requireNonNullElseGet(usual, this::nextPeer);
         usual = peer;
         try {
-          DeskCall.Verdict verdict = callAgain(peer, own, trusted, new DeskCall.UseFiles(call));
+          DeskCall.Verdict verdict = callAgain(peer, keyring.own(), trusted, use);
           FileCall.Result result = verdict.files();
           if (result == null) {
             throw new ApiException(requireNonNull(verdict.refusal()));
@@ -128,7 +142,7 @@ public final class DeskClient implements AutoCloseable {
         }
       }
     } finally {
-      turns.release();
+      turns.release(use.takesTurn() ? 1 : 0);
     }
   }
 

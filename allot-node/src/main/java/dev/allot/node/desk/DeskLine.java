@@ -7,10 +7,12 @@ import dev.allot.codec.Codec;
 import dev.allot.codec.WellFormed;
 import dev.allot.node.log.Failures;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -37,7 +39,7 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
   final Channel channel;
 
   // These are for the channel's thread.
-  private final Deque<ByteBuf> arrived = new ArrayDeque<>();
+  private final Deque<ByteBuffer> arrived = new ArrayDeque<>();
   private @Nullable ByteBuffer wanted;
   private CompletableFuture<byte[]> filled = new CompletableFuture<>();
 
@@ -103,12 +105,12 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
 
   private void fill() {
     while (wanted != null && wanted.hasRemaining() && !arrived.isEmpty()) {
-      ByteBuf next = arrived.getFirst();
-      int bytes = Math.min(next.readableBytes(), wanted.remaining());
-      next.readBytes(wanted.array(), wanted.position(), bytes);
+      ByteBuffer next = arrived.getFirst();
+      int bytes = Math.min(next.remaining(), wanted.remaining());
+      next.get(wanted.array(), wanted.position(), bytes);
       wanted.position(wanted.position() + bytes);
-      if (!next.isReadable()) {
-        arrived.removeFirst().release();
+      if (!next.hasRemaining()) {
+        arrived.removeFirst();
       }
     }
     if (wanted != null && !wanted.hasRemaining()) {
@@ -123,7 +125,9 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    arrived.add((ByteBuf) bytes);
+    // A copy needs no release, whichever end closes first.
+    arrived.add(ByteBuffer.wrap(ByteBufUtil.getBytes((ByteBuf) bytes)));
+    ReferenceCountUtil.release(bytes);
     fill();
   }
 
@@ -139,12 +143,6 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
 
   @Override
   public void close() {
-    channel
-        .close()
-        .addListener(
-            _ -> {
-              arrived.forEach(ByteBuf::release);
-              arrived.clear();
-            });
+    var _ = channel.close();
   }
 }

@@ -18,7 +18,6 @@ import dev.allot.node.tls.Pem;
 import dev.allot.node.tls.RefusedWorkerException;
 import dev.allot.node.tls.WorkerGrant;
 import dev.allot.view.JoinTerms;
-import dev.allot.view.Member;
 import dev.allot.view.View;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -88,7 +87,7 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
   private volatile long dateMs;
 
   // This is for the loop.
-  private @Nullable View view;
+  private @Nullable List<String> wrappedKeys;
 
   // These are for the renewer.
   private long pauseMs = FIRST_PAUSE_MS;
@@ -213,19 +212,15 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
   }
 
   /** Call it on the loop, while this worker is a member that is in touch. */
-  @SuppressWarnings("ReferenceEquality")
-  public void follow(View next, long poolDateMs) {
+  public void follow(View view, long poolDateMs) {
     inTouchAtMs = nowMs();
     dateMs = poolDateMs;
-    if (next != view) {
-      if (view != null
-          && !view.poolConfig().wrappedKeysOrNone().equals(next.poolConfig().wrappedKeysOrNone())) {
-        wanted.set(true);
-      }
-      view = next;
-      desks.knowOf(
-          next.roster().stable().stream().filter(Member::sound).map(Member::address).toList());
+    desks.follow(view);
+    List<String> keys = view.poolConfig().wrappedKeysOrNone();
+    if (wrappedKeys != null && !wrappedKeys.equals(keys)) {
+      wanted.set(true);
     }
+    wrappedKeys = keys;
   }
 
   private void review(Consumer<String> onRevoked) {
@@ -272,7 +267,8 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
             new DeskCall.Renew(keys.getPublic().getEncoded()));
     ApiError refusal = heard.verdict().refusal();
     if (refusal != null) {
-      throw refusal.code() == ApiError.Code.UNAUTHORIZED && isPoolKey(heard.peer())
+      throw refusal.code() == ApiError.Code.UNAUTHORIZED
+              && poolKeys().contains(Identity.fingerprintOf(heard.peer()))
           ? new Refused(refusal.message())
           : new IOException(refusal.message());
     }
@@ -287,13 +283,9 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
     save(held);
   }
 
-  private boolean isPoolKey(X509Certificate certificate) {
-    return poolKeys().contains(Identity.fingerprintOf(certificate));
-  }
-
   @Override
   public FileCall.Result call(FileCall call) throws IOException {
-    return desks.useFiles(own(), this::isPoolKey, call);
+    return desks.useFiles(this, call);
   }
 
   @Override

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.WorkerBounds;
@@ -53,6 +56,9 @@ public final class WorkerAuthority implements PeerTls.Keyring {
   private volatile @Nullable JoinTokens tokens;
 
   private volatile long dateAheadMs;
+  private volatile boolean signsForItself;
+  private final LoadingCache<Identity, Identity> selfMade =
+      CacheBuilder.newBuilder().maximumSize(1).build(CacheLoader.from(WorkerAuthority::signedWith));
 
   public WorkerAuthority(Supplier<List<Identity>> file, Sealer sealer) {
     this.file = file;
@@ -88,9 +94,37 @@ public final class WorkerAuthority implements PeerTls.Keyring {
     return dateAheadMs + TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
+  /** From now on, this worker shows a certificate of its own, which ends with the key in use. */
+  public void signForItself() {
+    signsForItself = true;
+  }
+
+  @Override
+  public boolean signsForItself() {
+    return signsForItself;
+  }
+
   @Override
   public Identity own() {
-    return file.get().getFirst();
+    Identity poolKey = file.get().getFirst();
+    return signsForItself ? selfMade.getUnchecked(poolKey) : poolKey;
+  }
+
+  private static Identity signedWith(Identity poolKey) {
+    var anything = new WorkerBounds(List.of(), null, Map.of());
+    var grant = new WorkerGrant(Credential.OF_POOL_KEY, anything, authorityOf(poolKey), List.of());
+    try {
+      KeyPair pair = Certificates.newKeys();
+      return new Identity(
+          pair.getPrivate(),
+          Certificates.forWorker(poolKey.key(), pair.getPublic(), grant, Certificates.VALID_UNTIL));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot make a key", e);
+    }
+  }
+
+  private static String authorityOf(Identity poolKey) {
+    return Base64.getEncoder().encodeToString(poolKey.certificate().getPublicKey().getEncoded());
   }
 
   @Override
@@ -106,8 +140,15 @@ public final class WorkerAuthority implements PeerTls.Keyring {
 
   @Override
   public Credential vouchFor(X509Certificate certificate) throws CertificateException {
-    JoinTerms terms = termsOf(WorkerGrant.claimedIn(certificate).credential());
-    return WorkerGrant.signedBy(terms.authority(), certificate).credential();
+    WorkerGrant claimed = WorkerGrant.claimedIn(certificate);
+    String authority = claimed.authority();
+    if (!claimed.credential().selfMade()) {
+      authority = termsOf(claimed.credential()).authority();
+    } else if (file.get().stream().map(WorkerAuthority::authorityOf).noneMatch(authority::equals)) {
+      throw new RefusedWorkerException(
+          "it has a different pool key; give both the same --key, or finish the step of replacing it");
+    }
+    return WorkerGrant.signedBy(authority, certificate).credential();
   }
 
   JoinTerms termsOf(Credential credential) throws RefusedWorkerException {

@@ -1,5 +1,6 @@
 package dev.allot.node.http;
 
+import dev.allot.api.ApiError;
 import dev.allot.env.Address;
 import dev.allot.log.Log;
 import dev.allot.node.loop.Threads;
@@ -30,7 +31,8 @@ public final class HttpServer implements AutoCloseable {
     void served(String route, int status, long nanos);
   }
 
-  private final RequestRouter router;
+  private volatile RequestRouter router;
+  private final Tokens tokens;
   private final BooleanSupplier slow;
   private final Observer observer;
   private final Log log;
@@ -54,9 +56,15 @@ public final class HttpServer implements AutoCloseable {
       Duration idle) {
     this.idle = idle;
     this.slow = slow;
-    this.router = new RequestRouter(routes, tokens);
+    this.router = new RequestRouter(routes, tokens, null);
+    this.tokens = tokens;
     this.observer = observer;
     this.log = log;
+  }
+
+  /** From now on it has only these routes, and refuses any other call in this way. */
+  public void serveOnly(List<Route> routes, ApiError otherwise) {
+    router = new RequestRouter(routes, tokens, otherwise);
   }
 
   /** Opens the port and returns its URL. */

@@ -62,7 +62,11 @@ final class RequestRouter {
   private final List<Entry> entries;
   private final Tokens tokens;
 
-  RequestRouter(List<Route> routes, Tokens tokens) {
+  private final @Nullable ApiError otherwise;
+
+  /** {@code otherwise} answers any other path, in place of "no such call". */
+  RequestRouter(List<Route> routes, Tokens tokens, @Nullable ApiError otherwise) {
+    this.otherwise = otherwise;
     this.entries =
         routes.stream().map(route -> new Entry(route, SEGMENTS.splitToList(route.path()))).toList();
     this.tokens = tokens;
@@ -100,7 +104,9 @@ final class RequestRouter {
         allowed.add(entry.route().method().name());
       }
     }
-    if (allowed.isEmpty()) {
+    if (allowed.isEmpty() && otherwise != null) {
+      return new Refusal(NO_ROUTE, ApiResponse.error(otherwise));
+    } else if (allowed.isEmpty()) {
       return new Refusal(NO_ROUTE, ApiError.Code.NOT_FOUND, "no such call: " + uri.path());
     }
     String methods = String.join(", ", allowed);

@@ -42,7 +42,7 @@ public final class Tokens {
   private final Supplier<List<String>> operatorTokens;
   private final Supplier<@Nullable String> adminHash;
   private final Predicate<String> isTeamHash;
-  private AttemptTokens attempts = new AttemptTokens(Sealer.NONE, () -> false);
+  private AttemptTokens attempts = new AttemptTokens(Sealer.NONE, () -> null);
 
   /**
    * @param adminHash null until this peer has first seen its pool

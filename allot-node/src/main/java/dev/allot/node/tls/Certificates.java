@@ -39,7 +39,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** Issues certificates. Only a worker's expires, so that a wrong clock cannot stop a pool. */
 public final class Certificates {
   private static final Instant VALID_FROM = Instant.parse("2000-01-01T00:00:00Z");
-  private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
+  public static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
   private static final int IPV4_BYTES = 4;
   private static final int IPV6_BYTES = 16;
   static final X500Principal WORKER = new X500Principal("CN=allot worker");
@@ -128,9 +128,7 @@ public final class Certificates {
     }
   }
 
-  /**
-   * The authority is a join token's. No client trusts it, so no worker can serve HTTPS as the pool.
-   */
+  /** No client trusts its issuer's name, so no worker can serve HTTPS as the pool. */
   public static X509Certificate forWorker(
       PrivateKey authority, PublicKey key, WorkerGrant grant, Instant until)
       throws GeneralSecurityException {

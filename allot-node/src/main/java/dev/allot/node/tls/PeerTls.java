@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * TLS between peers. A holder of the pool key presents the first of its keys, and accepts any of
- * them. A worker that joined by token presents its own certificate. It runs on BoringSSL, which is
- * fast before the JIT has warmed up, and makes no garbage.
+ * them. A worker presents its own certificate. It runs on BoringSSL, which is fast before the JIT
+ * has warmed up, and makes no garbage.
  */
 public final class PeerTls {
   /** Names a connection on which a worker gets its certificate, and its tasks' files. */
   public static final String DESK_PROTOCOL = "allot-desk/1";
 
   private static final AttributeKey<List<String>> ACCEPTED = AttributeKey.valueOf("accepted");
+  private static final AttributeKey<Boolean> SELF_MADE = AttributeKey.valueOf("self-made");
   private static final AttributeKey<FarWorker> WORKER = AttributeKey.valueOf("worker");
 
   /** A link outlasts its certificate by this much, so that a jump of the date ends none at once. */
@@ -50,6 +51,11 @@ public final class PeerTls {
     Credential vouchFor(X509Certificate certificate) throws CertificateException;
 
     default boolean hasExpired(X509Certificate certificate) {
+      return false;
+    }
+
+    /** True once a holder of the pool key shows a worker's certificate in its place. */
+    default boolean signsForItself() {
       return false;
     }
 
@@ -155,7 +161,8 @@ public final class PeerTls {
   }
 
   /**
-   * Whether the other end may have got in with a key that has since been retired, or has expired.
+   * Whether the other end may have got in with a key that has since been retired, or has expired,
+   * or takes this worker for a peer that needs no gate.
    */
   public boolean isOutdated(Channel channel) {
     FarWorker worker = channel.attr(WORKER).get();
@@ -163,11 +170,13 @@ public final class PeerTls {
       worker.validAtNanos = System.nanoTime();
     }
     return !keyring.poolKeys().containsAll(channel.attr(ACCEPTED).get())
+        || keyring.signsForItself() != channel.attr(SELF_MADE).get()
         || (worker != null && System.nanoTime() - worker.validAtNanos > EXPIRED_LINK_NANOS);
   }
 
   /** New keys get new contexts, so that no session of a retired key can be resumed. */
   private synchronized Contexts contextsFor(Channel channel) {
+    channel.attr(SELF_MADE).set(keyring.signsForItself());
     Identity own = keyring.own();
     List<String> poolKeys = keyring.poolKeys();
     if (!own.equals(contexts.own()) || !poolKeys.equals(contexts.poolKeys())) {

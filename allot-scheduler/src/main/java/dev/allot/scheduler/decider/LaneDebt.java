@@ -52,9 +52,7 @@ final class LaneDebt {
       heldUp.stream()
           .map(
               shape ->
-                  owedToMs.containsKey(shape) || owedToMs.size() < MOST_SHAPES
-                      ? shape
-                      : Shape.ANY)
+                  owedToMs.containsKey(shape) || owedToMs.size() < MOST_SHAPES ? shape : Shape.ANY)
           .distinct()
           .forEach(shape -> owedToMs.merge(shape, over * elapsedMs, Double::sum));
     }

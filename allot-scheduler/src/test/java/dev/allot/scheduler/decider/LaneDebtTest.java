@@ -15,7 +15,33 @@ import org.junit.jupiter.api.Test;
 
 class LaneDebtTest {
   private static final Member BOUND =
-      new Member(new PeerId(-1), new Address("w", 1), 1, 8, List.of(), "", Member.State.UP, 0, "w", "", false, 0, Map.of(), List.of(), false, false, 0, null, true, Member.Probation.NONE, Release.OWN, PlannedStop.none(0), null, null, null, new Credential("fleet", 1, "rented", 1));
+      new Member(
+          new PeerId(-1),
+          new Address("w", 1),
+          1,
+          8,
+          List.of(),
+          "",
+          Member.State.UP,
+          0,
+          "w",
+          "",
+          false,
+          0,
+          Map.of(),
+          List.of(),
+          false,
+          false,
+          0,
+          null,
+          true,
+          Member.Probation.NONE,
+          Release.OWN,
+          PlannedStop.none(0),
+          null,
+          null,
+          null,
+          new Credential("fleet", 1, "rented", 1));
 
   @Test
   void aDebtThatWasTakenOverAlsoHoldsOnAWorkerThatIsBoundToALane() {

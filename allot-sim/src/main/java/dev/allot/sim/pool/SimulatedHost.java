@@ -153,9 +153,12 @@ public final class SimulatedHost {
   }
 
   /** From its next start it joins with a credential from there, and a new one for each new disk. */
-  void joinByToken(Supplier<Credential> issuer, Supplier<SimulatedHost> inItsPlace) {
+  void joinByToken(Supplier<Credential> issuer) {
     this.issuer = issuer;
-    this.inItsPlace = inItsPlace;
+  }
+
+  void setNextUrl(Supplier<SimulatedHost> next) {
+    inItsPlace = next;
   }
 
   void start(List<Address> join) {
@@ -232,9 +235,7 @@ public final class SimulatedHost {
 
   /** Makes a call over the network. No split stands between a client and a peer. */
   public <T> void call(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
-    // A worker that joined by token serves no API, so a client goes on to its next peer.
-    SimulatedHost called = machine.credential() == null ? this : inItsPlace.get();
-    world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> called.arrive(call, answer));
+    world.afterMicros(CLIENT_ONE_WAY_MICROS, () -> arrive(call, answer));
   }
 
   private <T> void arrive(BiConsumer<PoolApi, Reply<T>> call, Reply<T> answer) {
@@ -248,7 +249,15 @@ public final class SimulatedHost {
         Reply.of(
             value -> respond(answer, () -> answer.ok(value)),
             error -> respond(answer, () -> answer.fail(error)));
-    machine.run(() -> call.accept(called.api(), reply));
+    machine.run(
+        () -> {
+          if (called.credential() == null) {
+            call.accept(called.api(), reply);
+          } else {
+            // Such a worker serves no API, so the client goes on to its next peer.
+            respond(answer, () -> inItsPlace.get().call(call, answer));
+          }
+        });
   }
 
   private void respond(Reply<?> answer, Runnable delivery) {

@@ -75,6 +75,7 @@ public final class SimulatedPool {
   public SimulatedHost add(Workload.Group group) {
     SimulatedHost host = new SimulatedHost(world, world.addMachine(), group);
     host.setServiceManager(() -> restartLater(host));
+    host.setNextUrl(() -> stablePeerFor(host));
     hosts.add(host);
     inService.add(host);
     setUps.forEach(setUp -> setUp.accept(host));
@@ -161,11 +162,13 @@ public final class SimulatedPool {
     long serial = JoinTerms.serialOf(token.name());
     host.joinByToken(
         () ->
-            new Credential(token.name(), serial, token.lane(), random.nextLong(1, Long.MAX_VALUE)),
-        () -> {
-          List<SimulatedHost> ready = stableHosts().stream().filter(SimulatedHost::ready).toList();
-          return ready.isEmpty() ? host(0) : ready.get(host.machine().index() % ready.size());
-        });
+            new Credential(token.name(), serial, token.lane(), random.nextLong(1, Long.MAX_VALUE)));
+  }
+
+  private SimulatedHost stablePeerFor(SimulatedHost worker) {
+    List<SimulatedHost> ready = stableHosts().stream().filter(SimulatedHost::ready).toList();
+    List<SimulatedHost> known = ready.isEmpty() ? stableHosts() : ready;
+    return known.get(worker.machine().index() % known.size());
   }
 
   /** Like {@link World#runUntil}, for a condition too costly to test after every event. */

@@ -188,6 +188,9 @@ public final class Trial {
         new LevelCheck(upgrades == null ? Release.OWN.highestLevel() : Release.OWN.lowestLevel());
     if (upgrades != null) {
       world.watch(upgrades);
+    } else {
+      // An upgrade rightly cuts off the calls that workers have begun.
+      world.watch(new GateCheck());
     }
     List.of(
             fingerprint,
@@ -200,7 +203,6 @@ public final class Trial {
             jobs,
             new UndoCheck(),
             new CordonCheck(),
-            new GateCheck(),
             answers,
             new FloodCheck(world),
             nemesis)

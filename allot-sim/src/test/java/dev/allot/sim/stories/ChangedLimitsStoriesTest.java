@@ -66,10 +66,7 @@ class ChangedLimitsStoriesTest {
 
   @Test
   void theLanesLimitBoundsWhatIsSet() {
-    stage.forceLanes(
-        Map.of(
-            "a",
-            new Lanes.Node(1, null, null, null, null, null, null, "10s", null, null, null, null)));
+    stage.forceLanes(Map.of("a", Lanes.Node.of(1).withTimeLimit("10s")));
     String id = stage.submit(1, command(100).timeLimitMs(5_000L).build()).getFirst();
     Stage.assertFails(() -> set(10_001L, null), ApiError.Code.INVALID);
     Stage.assertFails(() -> set(-1L, null), ApiError.Code.INVALID);

@@ -13,6 +13,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
 import dev.allot.api.Revocation;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -127,6 +128,21 @@ class JoinTokenStoriesTest {
     assertThat(greedy).noneMatch(SimulatedHost::ready);
     assertThat(String.join(" ", said))
         .contains("it has 5 slots, and its join token allows 4", "the label ssd");
+  }
+
+  @Test
+  void aWorkerWithThePoolKeySpeaksThroughTheGateToo() {
+    SimulatedHost keyed = stage.pool.add(peers(1, 1).asWorkerOnly());
+    stage.pool.start(keyed);
+    stage.world.runForMs(2_000);
+    String id = stage.submit(1, sleep("own", 600_000)).getFirst();
+    PoolApi ownGateway = requireNonNull(keyed.peer()).api();
+
+    keyed.machine().run(() -> ownGateway.cancel(id, Reply.of(_ -> {}, _ -> {})));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.RUNNING);
+    assertThat(keyed.ready()).isTrue();
   }
 
   @Test

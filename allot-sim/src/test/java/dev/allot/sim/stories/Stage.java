@@ -28,6 +28,7 @@ import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.gateway.PoolApi;
 import dev.allot.lane.Lane;
+import dev.allot.peer.Peer;
 import dev.allot.sim.check.PauseCheck;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.pool.SimulatedPool;
@@ -296,6 +297,11 @@ final class Stage implements Observer {
 
   /** What that host's status says is stuck. */
   String waitingFor(SimulatedHost host) {
+    Peer peer = host.peer();
+    if (peer != null && peer.credential() != null) {
+      // It has no status, and says this at /readyz.
+      return String.join(" ", peer.waitingFor());
+    }
     return String.join(" ", this.<PoolStatus>call(host, PoolApi::status).waitingFor());
   }
 

@@ -97,7 +97,9 @@ class UpgradeStoriesTest {
     assertThat(finish().level()).isEqualTo(LEVEL);
 
     roll(hosts, SECOND);
-    assertThat(stage.call(worker, PoolApi::finishUpgrade).level()).isEqualTo(LEVEL + 1);
+    assertThatThrownBy(() -> stage.call(worker, PoolApi::finishUpgrade))
+        .hasMessageContaining("ask a stable peer");
+    assertThat(finish().level()).isEqualTo(LEVEL + 1);
     long revision = stage.<Long>call(PoolApi::revision);
     assertThat(finish().unfinished()).isNull();
     assertThat(stage.<Long>call(PoolApi::revision)).isEqualTo(revision);
@@ -122,6 +124,8 @@ class UpgradeStoriesTest {
     assertThat(stage.<Task>call((api, reply) -> api.addUse(task, reply))).isEqualTo(task);
     assertThatThrownBy(enter).hasMessageContaining("allot upgrade finish");
     finish();
+    // The worker hears of the level, and from then on the client goes to a stable peer.
+    stage.world.runForMs(2_000);
     assertThatThrownBy(enter).hasMessageContaining("is a sleep, and has no process");
   }
 

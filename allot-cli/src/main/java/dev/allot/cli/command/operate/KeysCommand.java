@@ -13,6 +13,7 @@ import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.node.PoolKey;
+import dev.allot.view.JoinTerms;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,10 +39,15 @@ public final class KeysCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    AllotClient pool = connection.open(host(), key.file);
+    List<Peers.Peer> peers =
+        pool.peers().peers().stream().filter(peer -> peer.joinToken() == null).toList();
+    boolean gated =
+        peers.stream().anyMatch(Peers.Peer::workerOnly)
+            && pool.admin().upgrade().level() >= JoinTerms.FROM_LEVEL;
     Map<List<String>, List<Answer>> byKeys =
-        connection.open(host(), key.file).peers().peers().stream()
-            .filter(peer -> peer.joinToken() == null)
-            .gather(Gatherers.mapConcurrent(PEERS_AT_ONCE, this::ask))
+        peers.stream()
+            .gather(Gatherers.mapConcurrent(PEERS_AT_ONCE, peer -> ask(peer, gated)))
             .collect(groupingBy(Answer::keys, LinkedHashMap::new, Collectors.toList()));
     print(byKeys);
     List<String> wanted =
@@ -57,9 +63,12 @@ public final class KeysCommand extends Subcommand {
     return OK;
   }
 
-  private Answer ask(Peers.Peer peer) {
+  private Answer ask(Peers.Peer peer, boolean gated) {
     try {
       AllotClient client = connection.openAt(peer, host(), key.file);
+      if (gated && peer.workerOnly()) {
+        return new Answer(peer, client.admin().keysOfWorker(peer.id()));
+      }
       ConnectionOptions.statusOf(peer, client);
       return new Answer(peer, client.admin().keys());
     } catch (IOException | ApiException | CommandException e) {

@@ -88,7 +88,7 @@ public class PeerCommand extends Subcommand {
       paramLabel = ADDRESS,
       converter = Addresses.class,
       description =
-          "Where it serves clients: HTTP on loopback, HTTPS elsewhere. With --join-token it is optional, and serves only probes and metrics, in HTTP.")
+          "Where it serves clients: HTTP on loopback, HTTPS elsewhere. A worker serves only probes and metrics. With --join-token it is optional, and always HTTP.")
   @Nullable Address http;
 
   @Option(
