@@ -1,5 +1,7 @@
 # How long `allot submit` takes
 
+Short commands now run in [a resident JVM](resident-jvm.md). This is about those that start their own.
+
 **The problem.** Scripts call `allot submit` in loops, and the aim is 250 ms. Each call is a new JVM that parses options
 with picocli, builds Jackson's serialisers and makes one request.
 

@@ -40,6 +40,10 @@ class SlurmTestCase(unittest.TestCase):
             "LANG": "C.UTF-8",
             "USER": "ann",
             "XDG_STATE_HOME": str(cls.folder),
+            # A resident JVM ends when its folder is deleted.
+            "ALLOT_RESIDENT": "off"
+            if os.environ.get("ALLOT_RESIDENT") == "off"
+            else str(cls.folder),
             "SBATCH_ACCOUNT": "batch",
         }
         cls.addClassCleanup(cls.allot, "down")

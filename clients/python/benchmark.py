@@ -4,8 +4,10 @@ CHECKOUT names another built checkout, whose pool and client are then timed in p
 """
 
 import argparse
+import json
 import os
 import random
+import socket
 import statistics
 import subprocess
 import sys
@@ -18,13 +20,20 @@ from contextlib import contextmanager
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 sys.path.insert(0, os.environ.get("CHECKOUT", f"{Path(__file__).parent}/../..") + "/clients/python")
 
 import benchmark_rivals
 from allot import Client, Executor, TaskRequest
 
-LAUNCHER = Path(sys.path[0]).resolve().parents[1] / "allot"
+# A checkout's own script would first spend longer on its sources than a command takes.
+FIND_BUILD = """root=$0; "$root/allot" --version >/dev/null
+    source "$root/packaging/checkout.sh"; prepare_build; echo "$build"; require_jdk"""
+BUILD, os.environ["ALLOT_JAVA_HOME"] = subprocess.check_output(
+    ["bash", "-ec", FIND_BUILD, Path(sys.path[0]).resolve().parents[1]], text=True
+).splitlines()
+LAUNCHER = Path(BUILD, "bin/allot")
 CORES = len(os.sched_getaffinity(0))
 LANE = "batch"
 
@@ -80,6 +89,7 @@ def allot(*words: str) -> str:
 def new_pool(peers: int, slots: int, peer_options: list[str]) -> Iterator[None]:
     with tempfile.TemporaryDirectory(prefix="allot-benchmark") as folder:
         os.environ["XDG_STATE_HOME"] = folder
+        os.environ.setdefault("ALLOT_RESIDENT", folder)
         try:
             for line in allot(
                 "up", f"--peers={peers}", f"--slots={slots}", "--", *peer_options
@@ -89,6 +99,30 @@ def new_pool(peers: int, slots: int, peer_options: list[str]) -> Iterator[None]:
             yield
         finally:
             allot("down")
+
+
+@contextmanager
+def over_https() -> Iterator[None]:
+    """Real pools speak HTTPS, but a peer does so only off loopback. So one more joins."""
+    folder = Path(os.environ["XDG_STATE_HOME"])
+    pool = folder / "allot/pool"
+    key, ca = pool / "pool.key", folder / "pool.crt"
+    ca.write_text(allot("cert", f"--key={key}"))
+    with socket.create_server(("127.0.0.1", 0)) as a, socket.create_server(("127.0.0.1", 0)) as b:
+        listen, http = a.getsockname()[1], b.getsockname()[1]
+    seed = json.loads((pool / "pool.json").read_text())["peers"][0]["address"]
+    words = f"peer --slots=0 --node-id=https --listen=127.0.0.1:{listen} --http=0.0.0.0:{http}"
+    paths = f"--key={key}", f"--data={folder}/https", f"--file-store={pool}/file-store"
+    command = [str(LAUNCHER), *words.split(), f"--join={seed}", *paths]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as peer:
+        try:
+            with mock.patch.dict(
+                os.environ, ALLOT_URL=f"https://localhost:{http}", ALLOT_CA=str(ca)
+            ):
+                allot("queue")
+                yield
+        finally:
+            peer.terminate()
 
 
 def output_of(pool: Client, task_id: str | None) -> str:
@@ -148,18 +182,20 @@ def time_client(options: argparse.Namespace) -> None:
     rate("read many", lambda: (task.state for task in pool.finished(LANE, job=job)), expected, 1)
 
 
+@over_https()
 def time_cli(options: argparse.Namespace) -> None:
+    """The first commands of each row start or warm the resident JVM, and show as its slowest."""
     pool = Client()
     submit = "submit", f"--lane={LANE}"
     ids: list[str] = []
-    latency("submit", lambda: ids.append(allot(*submit, "--", "echo", "hi").strip()), None, 7)
-    check([output_of(pool, each) for each in ids], ["hi\n"] * 7)
+    latency("submit", lambda: ids.append(allot(*submit, "--", "echo", "hi").strip()), None, 51)
+    check([output_of(pool, each) for each in ids], ["hi\n"] * 51)
     latency("submit --wait", lambda: allot(*submit, "--wait", "--", "echo", "hi"), "hi\n", 7)
-    latency("status", lambda: "slots" in allot("status"), True, 5)
+    latency("status", lambda: "slots" in allot("status"), True, 21)
     sbatch = "slurm", "sbatch", "--parsable", "--hold", "-A", LANE, "-o/dev/null", "--wrap=true"
     jobs: list[str] = []
-    latency("sbatch", lambda: jobs.append(allot(*sbatch).strip()), None, 7)
-    latency("squeue", lambda: set(allot("slurm", "squeue", "-ho%i").split()), set(jobs), 7)
+    latency("sbatch", lambda: jobs.append(allot(*sbatch).strip()), None, 51)
+    latency("squeue", lambda: set(allot("slurm", "squeue", "-ho%i").split()), set(jobs), 51)
     allot("slurm", "scancel", *jobs)
 
     source = f"seq 1000000000 | head -c {options.output_mib}M"

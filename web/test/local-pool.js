@@ -16,7 +16,7 @@ export const ALLOT = process.env.ALLOT ?? join(import.meta.dirname, "../../allot
  */
 async function startPool(lanes, slots) {
   const folder = await mkdtemp(join(tmpdir(), "allot-page-"));
-  const env = { ...process.env, XDG_STATE_HOME: folder };
+  const env = { ...process.env, XDG_STATE_HOME: folder, ALLOT_RESIDENT: folder };
   /** @param {string[]} words */
   const allot = (...words) => promisify(execFile)(ALLOT, words, { env });
   const file = join(folder, "lanes.json");

@@ -77,6 +77,7 @@ class Bench:
 
     def allot(self, words: str) -> str:
         own = {name: value for name, value in os.environ.items() if name.startswith("ALLOT_")}
+        own.setdefault("ALLOT_RESIDENT", str(self.folder))
         return subprocess.run(
             [os.environ["ALLOT"], *words.split()],
             env=own | VARIABLES | {"PATH": os.environ["PATH"], "HOME": str(self.folder)},

@@ -55,7 +55,7 @@ class LocalPool:
         self._key = str(folder / "key")
         self.processes: list[subprocess.Popen[bytes]] = []
         self.admin = Caller(tuple(first_port + HTTP_PORTS + i for i in range(stable)))
-        self._env = os.environ | {"XDG_STATE_HOME": str(folder / "state")}
+        self._env = os.environ | {"XDG_STATE_HOME": str(folder / "state"), "ALLOT_RESIDENT": "off"}
 
     def found(self, lanes: list[str], slots: int, cpus: str) -> None:
         self._run("keygen", self._key)

@@ -1,5 +1,6 @@
 """Real peer processes for a class of tests, started by the checkout's launcher."""
 
+import atexit
 import os
 import signal
 import subprocess
@@ -15,6 +16,11 @@ from unittest import mock
 from allot import Client
 
 LAUNCHER = Path(__file__).parents[3] / "allot"
+
+# A resident JVM ends when this is deleted, at the tests' exit.
+RESIDENTS = tempfile.TemporaryDirectory(prefix="allot-resident")
+atexit.register(RESIDENTS.cleanup)
+os.environ.setdefault("ALLOT_RESIDENT", RESIDENTS.name)
 
 
 @contextmanager

@@ -1,7 +1,9 @@
 package dev.allot.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.ApiException;
 import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.CommandHost;
@@ -60,8 +62,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -152,18 +155,20 @@ public final class Main implements CommandHost, Runnable {
 
   /** The same program, with these commands in place of its own. */
   public static void runAndExit(List<Class<? extends Subcommand>> commands, String[] arguments) {
-    System.exit(new Main(callersEnvironment(), Stdio.ofProcess(), commands).run(arguments));
+    var environment =
+        callersEnvironment(System.getenv(), System.getProperty("allot.callers.LC_ALL"));
+    System.exit(new Main(environment, Stdio.ofProcess(), commands).run(arguments));
   }
 
   /** The start script changes some variables for Java's sake, and passes the caller's aside. */
-  private static Map<String, String> callersEnvironment() {
-    Map<String, String> environment = new HashMap<>(System.getenv());
-    String locale = System.getProperty("allot.callers.LC_ALL");
+  public static Map<String, String> callersEnvironment(
+      Map<String, String> given, @Nullable String locale) {
+    Map<String, String> environment = new HashMap<>(given);
     if (locale != null) {
       environment.compute("LC_ALL", (_, _) -> locale.isEmpty() ? null : locale);
     }
     String setAside = "ALLOT_CALLERS_";
-    System.getenv().keySet().stream()
+    given.keySet().stream()
         .filter(name -> name.startsWith(setAside))
         .forEach(
             name -> environment.put(name.substring(setAside.length()), environment.remove(name)));
@@ -172,33 +177,40 @@ public final class Main implements CommandHost, Runnable {
 
   /** Returns the exit code. */
   public int run(String... arguments) {
+    WarmUp.startFor(commandName(arguments), arguments, this);
+    return runShared(_ -> {}, arguments);
+  }
+
+  /**
+   * Runs in a JVM that other commands may use too.
+   *
+   * @param admit is told whether this command can, after parsing and before any effect
+   */
+  public int runShared(Consumer<Boolean> admit, String... arguments) {
     if (commandName(arguments).equals("help")) {
       Stream<String> topic = Stream.of(arguments).skip(1);
-      return run(Stream.concat(topic, Stream.of("--help")).distinct().toArray(String[]::new));
+      return runShared(
+          admit, Stream.concat(topic, Stream.of("--help")).distinct().toArray(String[]::new));
     }
-    WarmUp.startFor(commandName(arguments), arguments, this);
     // Each of these would load classes that no option needs.
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
     System.setProperty("picocli.disable.closures", "true");
 
     var out = new PrintWriter(stdio.out(), false, UTF_8);
     var err = new PrintWriter(stdio.err(), true, UTF_8);
-    var subcommands =
-        CompletableFuture.supplyAsync(
-            () -> commandsNeededFor(arguments).stream().map(CommandLine::new).toList(),
-            Thread.ofPlatform().name("options").daemon()::start);
     var commandLine = new CommandLine(this);
-    subcommands.join().forEach(commandLine::addSubcommand);
+    commandsNeededFor(arguments).forEach(commandLine::addSubcommand);
     commandLine
         .setOut(out)
         .setErr(err)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
-        .setExecutionStrategy(Main::execute)
+        .setExecutionStrategy(parsed -> execute(parsed, admit))
         .registerConverter(Duration.class, DurationOption::parse)
         .setParameterExceptionHandler((mistake, _) -> Errors.reportUsage(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> Errors.report(failure, command));
+    commandLine.getHelpSectionMap().put(SECTION_KEY_COMMAND_LIST, Main::listCommands);
     for (String name : List.of("submit", "slurm")) {
       Optional.ofNullable(commandLine.getSubcommands().get(name))
           .ifPresent(command -> command.setStopAtPositional(true));
@@ -224,9 +236,24 @@ public final class Main implements CommandHost, Runnable {
     }
   }
 
+  /** Those that only test allot are hidden from completion, and listed apart. */
+  private static String listCommands(CommandLine.Help help) {
+    var testing =
+        Maps.filterValues(
+            help.allSubcommands(), each -> each.commandSpec().usageMessage().hidden());
+    return help.commandList()
+        + (testing.isEmpty() ? "" : "\nCommands for testing allot:\n" + help.commandList(testing));
+  }
+
   /** An unset shell variable must not stand for every lane, or for the current folder. */
-  private static int execute(CommandLine.ParseResult parsed) {
-    for (CommandLine command : parsed.asCommandLineList()) {
+  private static int execute(CommandLine.ParseResult parsed, Consumer<Boolean> admit) {
+    List<CommandLine> chain = parsed.asCommandLineList();
+    // Help has colours if the process has a terminal.
+    admit.accept(
+        chain.stream().noneMatch(CommandLine::isUsageHelpRequested)
+            && chain.getLast().getCommand() instanceof Subcommand last
+            && last.canShareJvm());
+    for (CommandLine command : chain) {
       for (CommandLine.Model.OptionSpec option : command.getParseResult().matchedOptions()) {
         if (NEVER_EMPTY.contains(option.paramLabel())
             && option.originalStringValues().contains("")) {

@@ -33,10 +33,14 @@ public record Shell(Path home, Map<String, String> variables, String input) {
 
   /** Splits the words at spaces, and adds the rest as they are. */
   public Outcome run(String words, String... rest) {
-    var out = new ByteArrayOutputStream();
-    var err = new ByteArrayOutputStream();
     String[] arguments =
         Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(rest)).toArray(String[]::new);
+    return ThroughResident.run(this, arguments).orElseGet(() -> runHere(arguments));
+  }
+
+  private Outcome runHere(String[] arguments) {
+    var out = new ByteArrayOutputStream();
+    var err = new ByteArrayOutputStream();
     int exitCode =
         new Main(variables, new Stdio(new ByteArrayInputStream(input.getBytes(UTF_8)), out, err))
             .run(arguments);

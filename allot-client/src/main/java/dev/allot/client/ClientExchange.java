@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.allot.api.Output;
+import dev.allot.client.process.CallingProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -29,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientExchange implements AutoCloseable {
   private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("allot-client").daemon().factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform()
+              .name("allot-client")
+              .daemon()
+              .inheritInheritableThreadLocals(false)
+              .factory());
 
   private static final String CUT = "the connection broke within the reply";
 
@@ -43,16 +49,23 @@ final class ClientExchange implements AutoCloseable {
   private final URI peer;
   private final HttpURLConnection connection;
   private final byte @Nullable [] body;
+  private final CallingProcess caller;
   private final FutureTask<PeerReply> outcome = new FutureTask<>(this::run);
 
-  private ClientExchange(URI peer, HttpURLConnection connection, byte @Nullable [] body) {
+  private ClientExchange(
+      URI peer, HttpURLConnection connection, byte @Nullable [] body, CallingProcess caller) {
     this.peer = peer;
     this.connection = connection;
     this.body = body;
+    this.caller = caller;
   }
 
-  static ClientExchange start(URI peer, HttpURLConnection connection, byte @Nullable [] body) {
-    var exchange = new ClientExchange(peer, connection, body);
+  static ClientExchange start(
+      URI peer, HttpURLConnection connection, byte @Nullable [] body, CallingProcess caller) {
+    if (caller.isGone()) {
+      throw new CallingProcess.Gone();
+    }
+    var exchange = new ClientExchange(peer, connection, body, caller);
     THREADS.execute(exchange.outcome);
     return exchange;
   }
@@ -94,7 +107,7 @@ final class ClientExchange implements AutoCloseable {
     } catch (IOException e) {
       throw new NotSentException(e);
     }
-    if (outcome.isCancelled()) {
+    if (outcome.isCancelled() || caller.isGone()) {
       connection.disconnect();
       throw new InterruptedIOException("given up while connecting");
     }

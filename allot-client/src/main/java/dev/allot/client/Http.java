@@ -1,5 +1,6 @@
 package dev.allot.client;
 
+import dev.allot.client.process.CallingProcess;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -26,6 +27,12 @@ final class Http {
   static final String BYTES = "application/octet-stream";
   static final Call PROBE = Call.get("/healthz");
 
+  /** The JDK lets clients share a connection or a TLS session only if they share its factory. */
+  private static final Map<String, SSLSocketFactory> TLS_BY_CA = new ConcurrentHashMap<>();
+
+  private static final SSLSocketFactory PUBLIC_TLS =
+      new LayeredTls(_ -> HttpsURLConnection.getDefaultSSLSocketFactory());
+
   /** The peer did not answer a probe in time. */
   static final class SilentException extends IOException {
     /** Whether the call itself had been started. */
@@ -38,6 +45,7 @@ final class Http {
   }
 
   final Scouts scouts;
+  private final CallingProcess caller = CallingProcess.current();
   private final String token;
   private final @Nullable SSLSocketFactory tls;
 
@@ -48,9 +56,9 @@ final class Http {
     token = config.token();
     scouts = new Scouts(config.urls(), this::answersProbe);
     if (config.caPem() != null) {
-      tls = new LayeredTls(Trust.only(config.caPem()));
+      tls = TLS_BY_CA.computeIfAbsent(config.caPem(), pem -> new LayeredTls(Trust.only(pem)));
     } else if (config.urls().stream().anyMatch(url -> "https".equals(url.getScheme()))) {
-      tls = new LayeredTls(_ -> HttpsURLConnection.getDefaultSSLSocketFactory());
+      tls = PUBLIC_TLS;
     } else {
       tls = null;
     }
@@ -203,7 +211,7 @@ final class Http {
       // Streaming turns off the JDK's silent resend, which would hide that an outcome was lost.
       connection.setFixedLengthStreamingMode(body.length);
     }
-    return ClientExchange.start(peer, connection, body);
+    return ClientExchange.start(peer, connection, body, caller);
   }
 
   private static Duration limitOf(Call call) {

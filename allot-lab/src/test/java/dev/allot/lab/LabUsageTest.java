@@ -17,11 +17,11 @@ class LabUsageTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"bench-judge", "bench-commands", "bench-workers", "sim", "swarm"})
-  void theLabsCommandsHaveHelpButAreNotListedForUsers(String command) {
+  void theLabsCommandsHaveHelpAndAreListedApart(String command) {
     assertThat(new Shell(home).ok(command + " --help")).startsWith("Usage: allot " + command);
-    assertThat(new Shell(home).ok("--help"))
-        .contains("  submit ")
-        .doesNotContain("  " + command + " ");
+    String[] lists = new Shell(home).ok("--help").split("Commands for testing allot:", -1);
+    assertThat(lists[0]).contains("  submit ").doesNotContain("  " + command + " ");
+    assertThat(lists[1]).contains("  " + command + " ").doesNotContain("  submit ");
   }
 
   @Test

@@ -45,10 +45,21 @@ public final class SlurmShims {
       [[ -n ${SLURM_JOB_ID:-} && ${1:-} == requeue ]] && trap '' TERM
       """;
 
+  /** A second shell, and finding the script's real path, would take a tenth of a command's time. */
+  private static String inThisShell(List<String> allot, Path script, SlurmTool tool) {
+    return "[[ %1$s -ef %2$s ]] && { source %2$s slurm %3$s \"$@\"; exit; }\n"
+        .formatted(ShellText.words(allot), ShellText.quoted(script.toString()), tool.command());
+  }
+
   private SlurmShims() {}
 
-  /** {@code allot} has the words that start allot. Only earlier shims are replaced. */
-  public static void install(Path folder, List<String> allot) throws IOException {
+  /**
+   * Only earlier shims are replaced.
+   *
+   * @param allot the words that start allot
+   * @param script the real path of its start script
+   */
+  public static void install(Path folder, List<String> allot, Path script) throws IOException {
     Files.createDirectories(folder);
     for (SlurmTool tool : SlurmTool.values()) {
       Path file = folder.resolve(tool.command());
@@ -62,7 +73,7 @@ public final class SlurmShims {
           switch (tool) {
             case SRUN -> step();
             case SCONTROL -> REQUEUE;
-            default -> "";
+            default -> allot.size() > 1 ? "" : inThisShell(allot, script, tool);
           };
       Path file =
           Files.writeString(

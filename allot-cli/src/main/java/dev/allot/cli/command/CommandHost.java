@@ -19,11 +19,14 @@ public interface CommandHost {
   }
 
   default Path home() {
-    return Path.of(variable("HOME").orElse(System.getProperty("user.home"))).toAbsolutePath();
+    return UserFiles.located(Path.of(variable("HOME").orElse(System.getProperty("user.home"))));
   }
 
   default Path stateHome() {
-    return variable("XDG_STATE_HOME").map(Path::of).orElse(home().resolve(".local/state"));
+    return variable("XDG_STATE_HOME")
+        .map(Path::of)
+        .map(UserFiles::located)
+        .orElse(home().resolve(".local/state"));
   }
 
   /** An empty variable counts as unset. */

@@ -2,6 +2,7 @@ package dev.allot.cli.command;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.cli.input.UserFiles;
 import dev.allot.cli.local.LocalPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +23,7 @@ public final class LocalPools {
 
   /** A pool has a folder of its own inside {@code --dir}, as tasks must not see into it. */
   public Path folderIn(@Nullable Path dir) {
-    return requireNonNullElse(dir, stateDir).toAbsolutePath().normalize().resolve("pool");
+    return UserFiles.located(requireNonNullElse(dir, stateDir)).normalize().resolve("pool");
   }
 
   /** The pool that was started last, if it still exists. */

@@ -25,6 +25,11 @@ public abstract class ReportCommand<T> extends Subcommand {
   }
 
   @Override
+  public boolean canShareJvm() {
+    return true;
+  }
+
+  @Override
   public final Integer call() throws IOException {
     AllotClient client = connect();
     T report = fetch(client);

@@ -1,5 +1,8 @@
 package dev.allot.cli.command;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.allot.client.process.CallingProcess;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -8,6 +11,8 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A command's standard streams, and what is at their other ends. */
@@ -21,14 +26,15 @@ public final class Stdio {
   private final OutputStream out;
   private final OutputStream err;
 
-  /** Null if the streams are not the process's own. */
-  private final @Nullable Path descriptors;
+  /** The three streams in {@code /proc}, or null if they are no process's. */
+  private final @Nullable List<Path> descriptors;
 
   public Stdio(InputStream in, OutputStream out, OutputStream err) {
     this(in, out, err, null);
   }
 
-  private Stdio(InputStream in, OutputStream out, OutputStream err, @Nullable Path descriptors) {
+  public Stdio(
+      InputStream in, OutputStream out, OutputStream err, @Nullable List<Path> descriptors) {
     this.in = in;
     this.out = out;
     this.err = err;
@@ -41,7 +47,9 @@ public final class Stdio {
         System.in,
         new FileOutputStream(FileDescriptor.out),
         new FileOutputStream(FileDescriptor.err),
-        Path.of("/proc/self/fd"));
+        Stream.of("0", "1", "2")
+            .map(CallingProcess.current().proc().resolve("fd")::resolve)
+            .toList());
   }
 
   public static boolean readerHasLeft(Exception failure) {
@@ -80,12 +88,10 @@ public final class Stdio {
   /** Whether that process collects the output by a pipe, and does not merely share its own. */
   public boolean outputIsReadBy(String pid) throws IOException {
     Path theirs = Path.of("/proc", pid, "fd");
-    if (descriptors == null
-        || !outputIsPipe()
-        || isSame(descriptors.resolve("1"), theirs.resolve("1"))) {
+    if (descriptors == null || !outputIsPipe() || isSame(descriptors.get(1), theirs.resolve("1"))) {
       return false;
     }
-    Path output = descriptors.resolve("1");
+    Path output = descriptors.get(1);
     try (var open = Files.list(theirs)) {
       return open.anyMatch(descriptor -> isSame(output, descriptor));
     }
@@ -103,7 +109,7 @@ public final class Stdio {
 
   /** Whether both streams go to one place, as after {@code 2>&1}. */
   public boolean outputIsMerged() {
-    return descriptors != null && isSame(descriptors.resolve("1"), descriptors.resolve("2"));
+    return descriptors != null && isSame(descriptors.get(1), descriptors.get(2));
   }
 
   /** The size of the file that the output goes to; 0 if it is no file. */
@@ -126,8 +132,8 @@ public final class Stdio {
 
   /** The earlier command of a pipeline may not have printed anything yet. */
   private boolean siblingWritesInput() {
-    Path input = Path.of("/proc/self/fd/0");
-    return ProcessHandle.current().parent().stream()
+    Path input = requireNonNull(descriptors).getFirst();
+    return CallingProcess.current().handle().parent().stream()
         .flatMap(ProcessHandle::children)
         .anyMatch(sibling -> isSame(input, Path.of("/proc/" + sibling.pid() + "/fd/1")));
   }
@@ -136,7 +142,7 @@ public final class Stdio {
     try {
       return descriptors == null
           ? 0
-          : (int) Files.getAttribute(descriptors.resolve("" + descriptor), "unix:mode") & FILE_TYPE;
+          : (int) Files.getAttribute(descriptors.get(descriptor), "unix:mode") & FILE_TYPE;
     } catch (IOException _) {
       return 0;
     }

@@ -19,6 +19,14 @@ public abstract class Subcommand implements Callable<Integer> {
 
   @Spec protected CommandSpec spec;
 
+  /**
+   * Whether a resident JVM may run this, given its options. It then learns of its process only from
+   * {@link #host} and {@code CallingProcess}, and its output passes through the launcher.
+   */
+  public boolean canShareJvm() {
+    return false;
+  }
+
   protected final CommandHost host() {
     return (CommandHost) spec.root().userObject();
   }

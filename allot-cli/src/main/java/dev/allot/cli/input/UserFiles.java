@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
+import dev.allot.client.process.CallingProcess;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,12 +21,17 @@ public final class UserFiles {
     return Files.newInputStream(file);
   }
 
+  /** In place of {@code toAbsolutePath}, which knows only the JVM's working folder. */
+  public static Path located(Path path) {
+    return CallingProcess.current().folder().resolve(path);
+  }
+
   /**
    * The path for a peer, which has another working folder. A {@code ..} stays, as after a link it
    * does not undo the name before it.
    */
   public static String absolute(Path path) {
-    Path absolute = path.toAbsolutePath();
+    Path absolute = located(path);
     boolean goesUp = Iterables.contains(absolute, Path.of(".."));
     return SystemText.exact(
         "the path " + absolute, (goesUp ? absolute : absolute.normalize()).toString());

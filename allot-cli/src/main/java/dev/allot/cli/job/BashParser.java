@@ -75,7 +75,7 @@ final class BashParser implements AutoCloseable {
   }
 
   private static Running start() throws IOException {
-    var builder = new ProcessBuilder("bash", "--norc", "-c", SCRIPT);
+    var builder = new ProcessBuilder("/bin/bash", "--norc", "-c", SCRIPT);
     // No start-up file is to run, and the messages are to be in English.
     builder.environment().clear();
     Process process = builder.start();

@@ -3,6 +3,7 @@ package dev.allot.cli.local;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.allot.api.Json;
 import dev.allot.api.Lanes;
+import dev.allot.client.process.CallingProcess;
 import dev.allot.exec.isolation.Exposure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +35,7 @@ final class PoolFolder {
   private final Path dir;
 
   PoolFolder(Path dir) {
-    this.dir = dir.toAbsolutePath();
+    this.dir = CallingProcess.current().folder().resolve(dir);
   }
 
   Path path() {

@@ -26,7 +26,7 @@ public final class ProgressBar implements AutoCloseable {
   static String draw(long done, long total, String figures) {
     int filled = Math.clamp(BAR_WIDTH * done / Math.max(1, total), 0, BAR_WIDTH);
     String bar = "[" + "#".repeat(filled) + ".".repeat(BAR_WIDTH - filled) + "] ";
-    return StatusLine.ON_TERMINAL ? bar + figures : figures;
+    return StatusLine.onTerminal() ? bar + figures : figures;
   }
 
   /** Removes the bar, so that other text can follow. */

@@ -1,18 +1,16 @@
 package dev.allot.cli.output;
 
+import dev.allot.client.process.CallingProcess;
 import java.io.PrintWriter;
 import java.time.Duration;
 
 /** A line that redraws itself on a terminal, and elsewhere prints its changes every few seconds. */
 public final class StatusLine implements AutoCloseable {
-  /** The launcher says whether standard error is a terminal, as Java cannot tell. */
-  public static final boolean ON_TERMINAL = Boolean.getBoolean("allot.terminal");
-
-  private static final Duration INTERVAL =
-      ON_TERMINAL ? Duration.ofMillis(100) : Duration.ofSeconds(5);
   private static final String ERASE_LINE = "\r\033[K";
 
   private final PrintWriter err;
+  private final boolean onTerminal = onTerminal();
+  private final Duration interval = onTerminal ? Duration.ofMillis(100) : Duration.ofSeconds(5);
   private String lastShown = "";
   private long lastShownNs = System.nanoTime();
 
@@ -20,16 +18,20 @@ public final class StatusLine implements AutoCloseable {
     this.err = err;
   }
 
+  public static boolean onTerminal() {
+    return CallingProcess.current().errorsGoToTerminal();
+  }
+
   synchronized boolean isDue() {
-    return System.nanoTime() - lastShownNs >= INTERVAL.toNanos();
+    return System.nanoTime() - lastShownNs >= interval.toNanos();
   }
 
   public synchronized void show(String line) {
-    if (isDue() && (ON_TERMINAL || !line.equals(lastShown))) {
+    if (isDue() && (onTerminal || !line.equals(lastShown))) {
       lastShownNs = System.nanoTime();
       lastShown = line;
       String text = Text.printableLines(line);
-      err.print(ON_TERMINAL ? ERASE_LINE + text : text + "\n");
+      err.print(onTerminal ? ERASE_LINE + text : text + "\n");
       err.flush();
     }
   }
@@ -41,7 +43,7 @@ public final class StatusLine implements AutoCloseable {
 
   /** Removes the line, so that other text can follow. */
   public synchronized void erase() {
-    if (ON_TERMINAL) {
+    if (onTerminal) {
       err.print(ERASE_LINE);
       err.flush();
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.common.FilePattern;
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
@@ -13,7 +14,6 @@ import dev.allot.slurm.common.SlurmOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public final class JobShell {
   static String prologue(SlurmCaller caller, String elementId, @Nullable String temporaryFolder)
       throws IOException {
     String umask =
-        Files.readAllLines(Path.of("/proc/self/status"), ISO_8859_1).stream()
+        Files.readAllLines(CallingProcess.current().proc().resolve("status"), ISO_8859_1).stream()
             .filter(line -> line.startsWith("Umask:"))
             .map(line -> line.replace("Umask:", "umask") + "\n")
             .collect(joining());

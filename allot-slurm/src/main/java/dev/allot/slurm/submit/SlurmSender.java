@@ -8,6 +8,7 @@ import dev.allot.api.ApiException;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.client.AllotClient;
+import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.common.SlurmCaller;
 import java.time.Duration;
 import java.util.List;
@@ -71,18 +72,14 @@ final class SlurmSender {
   /** Cancels the job if the work throws, or this process is told to end meanwhile. */
   <T> T cancellingIfStopped(Supplier<T> work) {
     var onSignal = new Thread(this::stop);
-    Runtime.getRuntime().addShutdownHook(onSignal);
+    CallingProcess.current().addExitHook(onSignal);
     try {
       return work.get();
     } catch (RuntimeException e) {
       cancel();
       throw e;
     } finally {
-      try {
-        Runtime.getRuntime().removeShutdownHook(onSignal);
-      } catch (IllegalStateException _) {
-        // It is that hook which has ended the job.
-      }
+      var _ = CallingProcess.current().removeExitHook(onSignal);
     }
   }
 

@@ -67,6 +67,11 @@ public final class UsageCommand extends Subcommand {
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
+  public boolean canShareJvm() {
+    return true;
+  }
+
+  @Override
   public Integer call() throws IOException {
     if (csv && json) {
       throw usage("give only one of --csv and --json");

@@ -59,12 +59,17 @@ final class JobListCommand extends Subcommand {
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
   @Override
+  public boolean canShareJvm() {
+    return true;
+  }
+
+  @Override
   public Integer call() throws IOException {
     if (limit != null && limit < 1) {
       throw usage("--limit must be 1 or more");
     }
     AllotClient client = connection.open(host());
-    boolean watched = StatusLine.ON_TERMINAL && host().stdio().outputIsDevice();
+    boolean watched = StatusLine.onTerminal() && host().stdio().outputIsDevice();
     int most = requireNonNullElse(limit, watched ? JOBS_ON_A_TERMINAL : Integer.MAX_VALUE);
     // One more shows whether any is left out.
     var query = new JobQuery(lane, states, (int) Math.min(most + 1L, JobQuery.MAX_LIMIT));

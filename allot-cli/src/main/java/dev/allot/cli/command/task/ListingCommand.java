@@ -65,6 +65,11 @@ abstract class ListingCommand extends Subcommand {
   abstract Iterator<Task> tasks(AllotClient client, TaskQuery query);
 
   @Override
+  public boolean canShareJvm() {
+    return true;
+  }
+
+  @Override
   public final Integer call() throws IOException {
     if (limit != null && limit < 1) {
       throw usage("--limit must be 1 or more");
@@ -75,7 +80,7 @@ abstract class ListingCommand extends Subcommand {
             .inStates(states)
             .onHost(hostName == null ? null : hostCalled(client, hostName));
     Iterator<Task> all = tasks(client, query);
-    boolean watched = StatusLine.ON_TERMINAL && host().stdio().outputIsDevice();
+    boolean watched = StatusLine.onTerminal() && host().stdio().outputIsDevice();
     int most = requireNonNullElse(limit, watched ? TASKS_ON_A_TERMINAL : Integer.MAX_VALUE);
     Iterator<Task> tasks = Iterators.transform(Iterators.limit(all, most), this::shown);
     var table = new TaskTable();

@@ -61,7 +61,7 @@ public final class LogsCommand extends Subcommand {
       err().println("The task has not started; it is " + Text.word(task.state()) + ".");
     }
     // In a script, standard error is the task's own.
-    if (copier.wasSilent() && StatusLine.ON_TERMINAL) {
+    if (copier.wasSilent() && StatusLine.onTerminal()) {
       err().println("The task has printed nothing.");
     }
     return copier.wasWhole() ? OK : FAILED;

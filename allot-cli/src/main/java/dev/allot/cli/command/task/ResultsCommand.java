@@ -81,7 +81,7 @@ public final class ResultsCommand extends Subcommand {
         return FAILED;
       }
     } while (follow || !page.reachesEnd());
-    if (showCursor || after != null || !StatusLine.ON_TERMINAL) {
+    if (showCursor || after != null || !StatusLine.onTerminal()) {
       err().println("To carry on from here: --after=" + cursor);
     }
     if (page.unreachableShards() != null) {

@@ -8,7 +8,9 @@ import com.google.common.base.Suppliers;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Stdio;
 import dev.allot.cli.command.Subcommand;
+import dev.allot.cli.input.UserFiles;
 import dev.allot.client.AllotClient;
+import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.SlurmShims;
 import dev.allot.slurm.SlurmTool;
 import dev.allot.slurm.common.ShellText;
@@ -41,6 +43,14 @@ public final class SlurmCommand extends Subcommand {
   List<String> words = new ArrayList<>();
 
   @Override
+  public boolean canShareJvm() {
+    return SlurmTool.named(name)
+            .filter(tool -> tool != SlurmTool.SRUN && tool != SlurmTool.SALLOC)
+            .isPresent()
+        && host().variable(SlurmCaller.OUTPUT_VARIABLE).isEmpty();
+  }
+
+  @Override
   public Integer call() throws IOException {
     if (name.equals("install")) {
       return install();
@@ -57,7 +67,7 @@ public final class SlurmCommand extends Subcommand {
     var caller =
         new SlurmCaller(
             host().environment(),
-            Path.of("").toAbsolutePath(),
+            CallingProcess.current().folder(),
             stdio.in(),
             stdio.inputIsDevice(),
             readsBothAsOne(),
@@ -95,15 +105,15 @@ public final class SlurmCommand extends Subcommand {
     if (words.size() != 1 || !words.getFirst().matches("[^-:][^:]*")) {
       throw usage("install takes one folder, with no colon in its name");
     }
-    Path folder = Path.of(words.getFirst()).toAbsolutePath().normalize();
-    SlurmShims.install(folder, launcher());
+    Path folder = UserFiles.located(Path.of(words.getFirst())).normalize();
+    Path home = Path.of(requireNonNull(System.getProperty("allot.home")));
+    SlurmShims.install(folder, launcher(home), home.resolve("bin/allot"));
     out().println("export PATH=" + ShellText.quoted(folder.toString()) + ":\"$PATH\"");
     return OK;
   }
 
   /** The words that start allot, by a path that outlasts an upgrade or a new build. */
-  private List<String> launcher() throws IOException {
-    Path home = Path.of(requireNonNull(System.getProperty("allot.home")));
+  private List<String> launcher(Path home) throws IOException {
     Path own = home.resolve("bin/allot");
     if (!Files.isDirectory(home.resolve("runtime"))) {
       boolean ofCheckout = home.resolve("..").normalize().endsWith("out/builds");
@@ -112,7 +122,7 @@ public final class SlurmCommand extends Subcommand {
           "/usr/bin/env", "ALLOT_JAVA_HOME=" + System.getProperty("java.home"), script.toString());
     }
     for (String folder : Splitter.on(':').split(host().variable("PATH").orElse(""))) {
-      Path link = Path.of(folder, "allot").toAbsolutePath();
+      Path link = UserFiles.located(Path.of(folder, "allot"));
       if (Files.exists(link) && Files.isSameFile(link, own)) {
         return List.of(link.toString());
       }

@@ -39,6 +39,16 @@ public final class SubmitCommand extends Subcommand {
 
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
 
+  /** The others stream output, read files on a pool of threads, or run a program. */
+  @Override
+  public boolean canShareJvm() {
+    return !wait
+        && task.send == null
+        && task.image == null
+        && job.jsonLines == null
+        && host().variable(MakeFunction.PID_VARIABLE).isEmpty();
+  }
+
   @Override
   public Integer call() throws IOException {
     checkOptions();

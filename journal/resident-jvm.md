@@ -1,0 +1,77 @@
+# A resident JVM for short commands
+
+**The problem.** Over HTTPS, `sbatch`, `squeue` and `allot submit` took 300 to 400 ms, where Slurm's take 7. [Earlier work](command-start-up.md) showed that a new JVM spends three bare JVMs' time before our code runs. The target was 25 ms, with each command acting exactly as in a new JVM.
+
+## The design
+
+The launcher stays the command's process. It sends its arguments, and the variables that `env` prints, to a JVM that is already running. That JVM parses them, and either declines or asks to begin. Only after the launcher's answer may the command read, write or call a pool. Before that answer, any failure starts a new JVM. After it, none does, so nothing is submitted twice.
+
+Each part of the caller's world is right by one of five means:
+
+| Part | Means |
+| --- | --- |
+| Account, groups, capabilities, namespaces, root, cgroup, limits, cores, time zone, build | They must equal the resident's own. A user has at most four residents. |
+| Working folder, umask | The command's thread has its own, by `unshare(CLONE_FS)`. So the kernel resolves relative paths, and errors name them as typed. |
+| Standard streams | The launcher reads and writes them on request. The resident never has them, so it cannot hold a pipe open, and offsets, terminals and job control are the caller's. |
+| Variables, signals, exit hooks, absolute paths, the end of the process | `CallingProcess`. Every request to a pool first asks whether its caller is gone. `SharedJvmTest` finds code that asks the JVM in its place. |
+| `/dev/stdin`, `/dev/fd/63`, devices, named pipes, links to those | Declined. Every word is tried as a path, so no option can be forgotten. |
+
+What still differs: a command that is stopped by Ctrl-Z goes on until its next output, `nice` does not reach it, SIGQUIT prints no threads, and the commands share one heap of 2 GB.
+
+## Options that were only reasoned about
+
+- **One command at a time, with the JVM taking over the caller's descriptors and folder.** It needs no guard, but one `squeue | less` would hold up all others, and the JDK keeps its own copy of the folder.
+- **Passing each path through an object.** No test could find a relative path that was missed. The price of `unshare` is that Docker's filter refuses it. Commands under such a filter get no resident anyway, as nothing shows whether two processes have the same one.
+- **A native client.** It would save about 9 ms. The build has no C compiler, and the launcher's machine code has no stack, so it could not start a new JVM with its own arguments when no resident answers.
+- **Opening the caller's streams through `/proc`,** as the prototype did for its reply. That gives a file a second offset, and fails for sockets and for pipes of another account.
+- **A port on loopback,** which bash can dial. Other accounts can dial it too.
+
+## Where the time goes
+
+These are medians of 200 calls, in each of three runs on 16 quiet cores of an AMD EPYC VM. The pool was new, with four peers and a fifth that served HTTPS. Starting `/bin/true` took 1.0 to 1.3 ms there.
+
+| ms | New JVM | Resident | Least possible |
+| --- | --- | --- | --- |
+| `allot submit` | 334 to 388 | 21 to 22 | About 4: a process and one commit |
+| `squeue`, with no jobs | 418 to 449, in the later runs | 22 to 23 | About 3 |
+| `allot slurm sbatch` | 365 to 410 | 26 to 30, then 24 to 27; p99 32 to 39 | About 7: a process and two commits |
+
+| Part of `sbatch` | ms | How it was timed |
+| --- | --- | --- |
+| Starting bash | 1.6 to 1.9 | `bash -c :` |
+| The launcher's script, with `readlink` and `ulimit` | about 5 | With `/bin/true` as Java, less the row above and that exec |
+| Finding the resident, two pipes, `env`, parsing, and one line of output | about 7 | `sbatch --version`, less the rows above |
+| The pool lists its lanes, and stores the job | 7 to 9 | The same two calls from Python |
+| Building the request, TLS, and the JDK's check of a kept connection, which waits 1 ms | about 4 | The rest |
+
+So half of the time is bash, and only a native client would come within twice the limit. The first two commands take as long as ever, and the first of each kind after them 40 to 120 ms. 1,000 `sbatch` calls, 16 at a time, took 5.7 to 6.7 s. The resident held 92 MB after a few commands, and 220 MB after 3,000.
+
+Three later runs used the archive, on a machine where `/bin/true` took 1.5 ms. `squeue` took 21 to 23 ms, `submit` 23 to 25, and `sbatch` 27 to 28, with a p99 of 40 to 50. That `sbatch` sources the launcher. One that starts a second bash, timed in turn with it, took 30 to 32. `benchmark.py` makes only 51 calls of each, while the resident and the pool still compile, and gave medians of 37 to 46 ms.
+
+A checkout's `./allot` adds about 25 ms, as it checks 2,000 sources for changes. So the benchmark calls the build's own launcher.
+
+## What went wrong
+
+Bash caused every bug but one. A new JVM showed each of them, by a test that runs a command both ways, or by a loop of signals at random times.
+
+- Its `printf` writes each line apart, so `squeue | grep -q` could fail under `pipefail`. This one was foreseen: anything but one plain line goes through `dd`.
+- `read -t` can run out in the middle of a line. The launcher then kept half of the resident's mark, and both waited for ever.
+- A trap that runs inside `IFS= read` sees that `IFS`, so `"$*"` made `signal15` of two words.
+- A trap is held back if its signal comes just before a read or a `wait`. So every read has a time limit. A signal that comes within microseconds before a `printf` to a full pipe still waits for the reader, or for a second signal.
+- `wait` for a process substitution gave -1 twice in 1,800 calls under load, and `squeue` then exited with 1 after printing everything. The launcher now reads `dd`'s report.
+- `BufferedOutputStream` repeats a write that failed, which gave `squeue >/dev/full` a message that it does not have in a new JVM.
+
+## Warming up
+
+We expected to delete all the warm-up code. But `submit --wait`, `srun` and commands in tasks still start a JVM. These are medians of nine `submit --wait` calls over HTTPS, in turn, on four loaded cores:
+
+| Left out | ms | Fate |
+| --- | --- | --- |
+| Nothing | 645 | |
+| Sockets | 642 | Deleted |
+| Numbers | 643 | Deleted |
+| JSON | 749 | Kept |
+| TLS | 776 | Kept |
+| All four | 953 | |
+
+The early look-up of a local pool, and the thread that modelled options, were deleted without being timed.
