@@ -68,7 +68,7 @@ So a live worker keeps its runs frozen until the pool says that they are no long
 ## What is left open
 
 - The heir is known by its disk, as all peers share one key. A worker's own credential belongs in `Claim.Custody` once there is one.
-- To serve a restart of the peer too, no message need change. The successor fills `Orphans` from the cells that it inherits, and the shard lowers `LEAST_RUN_MS` and parks the claims of a peer that restarts on purpose.
+- The same adoption serves [a crash or a restart of the peer](tasks-outlive-their-peer.md).
 
 ## Wrong guesses
 

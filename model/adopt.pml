@@ -4,7 +4,8 @@
  *
  * Its machine lives through several incarnations. A view may remove each at any time, and the
  * machine learns that at any later time. It then freezes the run and asks to adopt it, or it has
- * rebooted and knows nothing. No clock is modelled, so a parked claim may time out or be cancelled
+ * rebooted and knows nothing. Its process may also crash, and the next then replaces it at once,
+ * with what was saved of the run. No clock is modelled, so a parked claim may time out or be cancelled
  * at any moment. Another task competes for the one permit, and another lane spends what it can.
  * The owner may lose what it has not committed, and messages can be late, repeated or never read.
  */
@@ -36,6 +37,9 @@ byte failovers;
 byte life;
 bit hasRun = 1;
 bit ended;
+bit told;  /* to end, so that its end is not its own */
+bit knows; /* this process knows that */
+byte forgotten; /* the use that a crash has taken from its clock */
 byte used;
 byte allowance = 1; /* 0 while the run is an orphan */
 
@@ -122,6 +126,24 @@ inline release(next) {
 #define LEFT 0
 #endif
 
+#ifdef RUN_ON_AFTER_A_CRASH
+#define LEFT_BY_A_CRASH allowance
+#else
+#define LEFT_BY_A_CRASH 0
+#endif
+
+#ifdef KEEP_A_RUN_THAT_WAS_TOLD_TO_END
+#define KEPT hasRun
+#else
+#define KEPT (hasRun && !told)
+#endif
+
+#ifdef SAVE_NO_CLOCK
+#define UNSAVED used
+#else
+#define UNSAVED 0
+#endif
+
 active proctype machine() {
   do
   :: d_step { hasRun && granted[life] > allowance ->
@@ -134,8 +156,21 @@ active proctype machine() {
        assert(life < removed || (HOLDS(safe, life) && used <= safe.escrow))
      }
   :: d_step { hasRun && !ended -> ended = 1 }
-  :: d_step { hasRun && ended && allowance -> reported[life] = used + 1 }
-  :: d_step { hasRun && !allowance -> asked[life] = used + 1 }
+  :: d_step { hasRun && !ended && !told -> told = 1; knows = 1 }
+  :: d_step { hasRun && ended && allowance ->
+       /* A result is true to how the run ended, and to what it used. */
+       assert(told == knows && !forgotten);
+       reported[life] = used + 1
+     }
+  :: d_step { hasRun && !allowance -> asked[life] = used - forgotten + 1 }
+  :: d_step { life + 1 < LIVES ->
+       life++;
+       removed = (removed > life -> removed : life);
+       hasRun = KEPT;
+       knows = 0;
+       forgotten = UNSAVED;
+       allowance = LEFT_BY_A_CRASH
+     }
      /* The shard asks about a claim that it does not know. */
   :: d_step { !hasRun -> disowned[life] = 1 }
   :: d_step { life < removed && life + 1 < LIVES -> life++; allowance = LEFT }

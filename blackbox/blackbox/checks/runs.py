@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, peak
-from blackbox.history import ROUNDING_S, History
+from blackbox.history import LOG_SKEW_S, ROUNDING_S, History
 from blackbox.tasks import exit_code_of
 
 # How long a signal, or the order to send one, may take.
@@ -70,14 +70,22 @@ def slots_not_exceeded(history: History) -> Iterator[str]:
 
 
 def no_process_outlives(history: History) -> Iterator[str]:
-    """An attempt is silent after its peer's death and, before any fault, after its result."""
-    last = {(e.id, e.attempt): e for e in sorted(history.effects, key=lambda e: e.at)}
+    """An attempt is silent from its peer's death until a later process logs that it goes on, and,
+    before any fault, after its result."""
+    deaths = history.marks("kill", "exit")
     for start in itertools.chain.from_iterable(history.starts.values()):
-        deaths = history.marks("kill", "exit")
-        ends = [m.at for m in deaths if m.data["host"] == start.host and m.at > start.at]
+        resumed = [until - LOG_SKEW_S for _, until in history.pauses_of(start.id, start.attempt)]
+        silences = [
+            (m.at, min((at for at in resumed if at > m.at), default=math.inf))
+            for m in deaths
+            if m.data["host"] == start.host and m.at > start.at
+        ]
         if task := history.finished.get(start.id):
             seen = history.seen_finished(task)
-            ends += [] if history.faults_before(seen + KILL_S) else [seen]
-        late_s = last[start.id, start.attempt].at - min(ends, default=math.inf)
+            silences += [] if history.faults_before(seen + KILL_S) else [(seen, math.inf)]
+        life = history.lives[start.id, start.attempt]
+        late_s = max(
+            (e.at - since for since, until in silences for e in life if e.at < until), default=0
+        )
         if late_s > KILL_S:
             yield f"task {start.id} still ran on {start.host}, {late_s:.1f} s after its end"

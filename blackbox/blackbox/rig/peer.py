@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 from blackbox.history import LOG_SKEW_S
 from blackbox.record import LoggedStart, Pause, Recorder, Speed
 from blackbox.rig import cgroup, cpu
+from blackbox.timing import now
 
 SLOTS = 8
 _RUN_LINE = re.compile(r"^([SVPRE])\t(\d+)\t(\S+)\t(\S+)\t(\d+)\t(.*)\n", re.MULTILINE)
@@ -59,6 +60,7 @@ class Peer:
         self._process: subprocess.Popen[bytes] | None = None
         self._killed: set[int] = set()
         self._run_logs: list[Path] = []
+        self._killed_at: dict[Path, float] = {}
         self.data.parent.mkdir(parents=True)
 
     @property
@@ -106,6 +108,7 @@ class Peer:
         if self._process and self.is_running():
             self._killed.add(self._process.pid)
             self._signal("kill", signal.SIGKILL)
+            self._killed_at[self._run_logs[-1]] = now()
 
     def expect_refusal(self) -> None:
         """The process that has just been started should exit with an error."""
@@ -144,24 +147,35 @@ class Peer:
         return self.log.read_bytes()[since:].decode(errors="replace")
 
     def logged_runs(self) -> Iterator[LoggedStart | Pause | Speed]:
-        suspended: dict[tuple[str, int, str], float] = {}
+        """A run that a later incarnation adopts is suspended by one, and resumed by another."""
+        suspended: dict[tuple[str, int], tuple[str, float]] = {}
         starts: dict[tuple[str, int, str], float] = {}
+        # A kill freezes the runs that the peer keeps, and logs nothing.
+        running: set[tuple[str, int]] = set()
+        frozen: dict[tuple[str, int], float] = {}
         for file in self._run_logs:
             for kind, micros, peer, id, attempt, rest in _RUN_LINE.findall(file.read_text()):
-                run, at = (id, int(attempt), peer), int(micros) / 1e6
-                if kind == "S":
-                    starts[run] = at
-                    yield LoggedStart(*run)
-                elif kind == "V":
+                run, key, at = (id, int(attempt), peer), (id, int(attempt)), int(micros) / 1e6
+                if kind == "V":
                     # Its result may date a start a little before the log does.
                     since = at - LOG_SKEW_S if at == starts.get(run) else at
                     yield Speed(*run, since, int(rest) / 1e6)
+                    continue
+                (running.add if kind in "SR" else running.discard)(key)
+                if kind == "S":
+                    starts[run] = at
+                    yield LoggedStart(*run)
                 elif kind == "P":
-                    suspended[run] = at
-                elif run in suspended:
-                    yield Pause(*run, suspended.pop(run), at)
-        for run, since in suspended.items():
-            yield Pause(*run, since, None)
+                    suspended[key] = peer, at
+                elif key in suspended:
+                    yield Pause(*key, *suspended.pop(key), at)
+                elif kind == "R" and key in frozen:
+                    yield Pause(*run, frozen.pop(key), at)
+            if file in self._killed_at:
+                frozen |= dict.fromkeys(running, self._killed_at[file])
+            running.clear()
+        for key, (peer, since) in suspended.items():
+            yield Pause(*key, peer, since, None)
 
     def _signal(self, kind: str, number: signal.Signals) -> None:
         assert self._process

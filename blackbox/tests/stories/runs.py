@@ -1,7 +1,7 @@
 """Stories for `checks/runs.py`."""
 
 from blackbox import record
-from blackbox.record import Effect
+from blackbox.record import Effect, Pause
 from tests.planted import allowed, breaks
 from tests.sample import Sample, request
 
@@ -43,6 +43,12 @@ def task_outlives_its_peer(s: Sample) -> None:
     s.effect("start", 2, 1, "peer2", 9)
     s.effect("beat", 2, 1, "peer2", 12.5)
     s.run(2, "a", 51, 52, attempt=2)
+
+
+@breaks("no_process_outlives")
+def kept_task_runs_before_its_adoption(s: Sample) -> None:
+    task_outlives_its_peer(s)
+    s.events.append(Pause("t2", 1, "p2", 10, 14))
 
 
 def _reuse_expired_key(s: Sample) -> None:

@@ -1,11 +1,14 @@
 package dev.allot.exec;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.exec.cell.CellMaker;
@@ -18,8 +21,14 @@ import dev.allot.exec.health.GpuProbe;
 import dev.allot.exec.health.HealthProgram;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.LeaseTimer;
+import dev.allot.exec.host.Vigil;
 import dev.allot.exec.image.PeerImages;
+import dev.allot.exec.image.UnpackedImage;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
+import dev.allot.exec.keep.RunSearch;
+import dev.allot.exec.keep.Surroundings;
 import dev.allot.exec.limit.Capacity;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
@@ -37,6 +46,7 @@ import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +65,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -67,6 +78,8 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessRunner implements Runner, AutoCloseable {
   private static final int REVIEW_PERIOD_SECONDS = 5;
   private static final int HIDING_PERIOD_MS = 200;
+  private static final String NOT_KEPT =
+      "tasks will not outlive this peer, so a restart waits for them, as ";
   private static final int REHEARSAL_MEMORY_MB = 64;
   private static final long BRIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
@@ -107,6 +120,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private volatile @Nullable Check gpus;
   private volatile boolean lacksNamespaces;
   private volatile long briefEndAtNanos = System.nanoTime() - BRIEF_NANOS;
+  private volatile boolean mayKeepRuns;
+  private List<FoundRun> found = List.of();
+  private final CompletableFuture<FileSupply> filesKnown = new CompletableFuture<>();
+  private final AtomicReference<List<RecoveredRun>> recovered = new AtomicReference<>(List.of());
+  private volatile boolean keepsRuns;
+  private volatile boolean leavesRuns;
+
   private @Nullable String place;
   private boolean closed;
 
@@ -179,6 +199,109 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     return runner;
   }
 
+  /**
+   * Lets runs outlive this process where they can, and takes over what the last one left. It
+   * blocks, and must come before any command and before the peer asks to join, as the pool then
+   * gives up the runs that the peer does not have. Returns the roots of their images.
+   */
+  public synchronized List<Path> keepRuns() throws IOException {
+    String obstacle = config.slots() == 0 ? null : Surroundings.obstacle(cgroups);
+    if (obstacle != null) {
+      log.say(NOT_KEPT + obstacle);
+    }
+    mayKeepRuns = obstacle == null;
+    keepsRuns = config.slots() == 0;
+    var search = new RunSearch(config.folder(), background, log);
+    CellMaker.Inherited left = search.inherited();
+    if (left == null) {
+      return List.of();
+    }
+    Launcher made = null;
+    try {
+      made = config.slots() == 0 ? null : createLauncher(left);
+    } catch (IOException e) {
+      log.say("this peer cannot run commands yet: " + e);
+    }
+    Launcher owner = made;
+    found = search.moveTo(made == null ? null : made.cellMaker());
+    if (made == null) {
+      left.vigil().close();
+    }
+    recovered.set(
+        found.stream()
+            .<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner)))
+            .toList());
+    log.say("recovered " + found.size() + " of its last process's tasks");
+    return found.stream()
+        .map(FoundRun::image)
+        .filter(Objects::nonNull)
+        .map(image -> Path.of(image.root()))
+        .toList();
+  }
+
+  @Override
+  public void keepRunsFor(long ms) {
+    Launcher ready = launcher;
+    Vigil vigil = ready == null ? null : ready.cellMaker().vigil();
+    try {
+      if (vigil != null) {
+        vigil.setPatience(Duration.ofMillis(ms));
+      }
+    } catch (IOException _) {
+      // The launcher is being replaced, and the worker says it again.
+    }
+  }
+
+  @Override
+  public boolean keepsRuns() {
+    return keepsRuns;
+  }
+
+  public boolean hasRecovered() {
+    return !requireNonNull(recovered.get()).isEmpty();
+  }
+
+  @Override
+  public List<RecoveredRun> recover() {
+    return recovered.getAndSet(List.of());
+  }
+
+  @Override
+  public void leaveRuns() {
+    leavesRuns = true;
+  }
+
+  private final class Recovered implements RecoveredRun {
+    private final FoundRun found;
+    private final Launcher owner;
+
+    Recovered(FoundRun found, Launcher owner) {
+      this.found = found;
+      this.owner = owner;
+    }
+
+    @Override
+    public Saved saved() {
+      return found.saved();
+    }
+
+    @Override
+    public RunHandle handle() {
+      return found.kept;
+    }
+
+    @Override
+    public Run resume(Launch launch, Consumer<Exit> onExit) {
+      admitPeer();
+      return new Attempt(launch, found).go(launch.speed(), onExit);
+    }
+
+    @Override
+    public void discard() {
+      background.execute(() -> found.destroy(owner.cellMaker()));
+    }
+  }
+
   /** Runs a command in the background, so that the first real one finds cells and loaded code. */
   public void prepare() {
     rehearse(_ -> {});
@@ -199,7 +322,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
             null,
             REHEARSAL_MEMORY_MB);
     // If it fails, the first real command tries again, and reports the fault.
-    Attempt attempt = new Attempt(rehearsal).begin();
+    Attempt attempt = new Attempt(rehearsal, null).begin();
     attempt.go(
         1,
         _ -> {
@@ -211,13 +334,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
     admitPeer();
-    return new Attempt(launch).go(launch.speed(), onExit);
+    return new Attempt(launch, null).go(launch.speed(), onExit);
   }
 
   @Override
   public Prepared prepare(Launch launch) {
     admitPeer();
-    Attempt attempt = new Attempt(launch);
+    Attempt attempt = new Attempt(launch, null);
     return isFlooded() ? attempt : attempt.begin();
   }
 
@@ -242,14 +365,24 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     private final CommandRun run;
     private final CompletableFuture<Consumer<Exit>> listener = new CompletableFuture<>();
     private final boolean atMostOnce;
+    private final boolean awaitsFiles;
     private boolean begun;
 
-    Attempt(Launch launch) {
+    Attempt(Launch launch, @Nullable FoundRun found) {
+      awaitsFiles = found != null && launch.process().files() != null;
       atMostOnce = launch.policy().runsAtMostOnce();
       output = outputs.create(launch);
       run =
           new CommandRun(
-              launch, lease, output, ProcessRunner.this::answer, rightOfWay, files, images);
+              launch,
+              lease,
+              output,
+              ProcessRunner.this::answer,
+              rightOfWay,
+              files,
+              images,
+              found == null ? new KeptRun(background, log) : found.kept,
+              found);
     }
 
     Attempt begin() {
@@ -257,6 +390,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       runs.add(run);
       background.execute(
           () -> {
+            if (awaitsFiles) {
+              run.useFileStore(filesKnown.join());
+            }
             Exit exit = execute(run, true);
             run.entrance().shut();
             run.executed();
@@ -382,6 +518,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public void useFileStore(FileSupply supply) {
     supply.takeOutputFrom(outputs.files());
     files = supply;
+    filesKnown.complete(supply);
   }
 
   @Override
@@ -396,7 +533,17 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     return supply != null && supply.outputWaits();
   }
 
-  public void useImages(PeerImages supply) {
+  /** It must have spared what {@link #keepRuns} returned. */
+  public synchronized void useImages(PeerImages supply) {
+    for (FoundRun run : found) {
+      KeptRun.Image image = run.image();
+      if (image != null) {
+        run.holdImage(
+            supply.resume(
+                new UnpackedImage(Path.of(image.root()), image.variables()), image.bytes()));
+      }
+    }
+    found = List.of();
     images = supply;
     var _ =
         timer.scheduleWithFixedDelay(
@@ -473,16 +620,18 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   private Launcher launcher() throws IOException {
     Launcher ready = launcher;
-    return ready != null ? ready : createLauncher();
+    return ready != null ? ready : createLauncher(null);
   }
 
-  private synchronized Launcher createLauncher() throws IOException {
+  private synchronized Launcher createLauncher(CellMaker.@Nullable Inherited inherited)
+      throws IOException {
     if (closed) {
       throw new IOException("it is stopping");
     }
     Launcher ready = launcher;
     if (ready == null) {
-      var means = new CellMaker.Means(isolation.find(), priority, cgroups, lease);
+      var means =
+          new CellMaker.Means(isolation.find(), priority, cgroups, lease, mayKeepRuns, inherited);
       lacksNamespaces = means.isolation() != Isolation.NAMESPACES;
       CellMaker cellMaker = new CellMaker(config, memoryMb, lastResortMb, means, hidden, log);
       ready =
@@ -494,6 +643,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               new Sleepers(timer),
               machineEnd,
               background);
+      keepsRuns = cellMaker.vigil() != null;
+      if (mayKeepRuns && lacksNamespaces) {
+        log.sayRarely("not kept", NOT_KEPT + "they have no namespaces");
+      }
       launcher = ready;
     }
     return ready;
@@ -542,6 +695,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     timer.shutdownNow();
     hidden.close();
     outputs.close();
+    if (leavesRuns) {
+      // The janitor does the rest, as after a crash.
+      return;
+    }
     runs.forEach(CommandRun::kill);
     Launcher last = launcher;
     launcher = null;

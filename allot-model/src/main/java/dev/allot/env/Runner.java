@@ -46,6 +46,22 @@ public interface Runner {
    */
   void renewLease(long forMicros);
 
+  /** Whether a run can outlive this process: see {@link Run#keep}. */
+  default boolean keepsRuns() {
+    return false;
+  }
+
+  /** For how long the runs that it keeps would wait for the next process, if this one ended now. */
+  default void keepRunsFor(long ms) {}
+
+  /** What the peer's last process left. Only the first call answers with any. */
+  default List<RecoveredRun> recover() {
+    return List.of();
+  }
+
+  /** Says that the process is about to end for a restart, and must not end the runs it keeps. */
+  default void leaveRuns() {}
+
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
@@ -341,6 +357,14 @@ public interface Runner {
      * frozen run acts on it once it is thawed.
      */
     void terminate();
+
+    /**
+     * Begins to keep it for the peer's next process, to which {@code claim} is handed. Null unless
+     * {@link Runner#keepsRuns}.
+     */
+    default @Nullable RunHandle keep(byte[] claim) {
+      return null;
+    }
 
     /** Says why it is about to be terminated or killed. */
     default void explainStop(String reason) {}

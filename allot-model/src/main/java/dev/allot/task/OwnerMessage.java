@@ -110,6 +110,9 @@ public sealed interface OwnerMessage extends Message {
     /** A shorter run is cheaper to repeat than to wait for. */
     public static final long LEAST_RUN_MS = 60_000;
 
+    /** A peer that can keep runs begins at this age, and is done before the promised 5 s. */
+    public static final long LEAST_KEPT_MS = 4_000;
+
     /** The first level at which claims are parked. */
     public static final int FROM_LEVEL = 7;
   }

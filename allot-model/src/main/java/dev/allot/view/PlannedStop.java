@@ -1,5 +1,6 @@
 package dev.allot.view;
 
+import dev.allot.api.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the one in which it was made or called off, or else in which the member was admitted
  * @param sinceMs the pool's date when it reached its stage, or came back from a stop; else 0
+ * @param leavesRuns true once the member has said that its next process will ask for its runs
  */
-public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms terms) {
+public record PlannedStop(
+    Stage stage,
+    long epoch,
+    long sinceMs,
+    @Nullable Terms terms,
+    @Since(7) @Nullable Boolean leavesRuns) {
   /** A peer that is back must stay up for this long, or the change may be what ended it. */
   public static final long TRIAL_MS = 60_000;
 
@@ -52,6 +59,14 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
    */
   public record Terms(Kind kind, int percent, @Nullable Long taskWaitMs) {}
 
+  private PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms terms) {
+    this(stage, epoch, sinceMs, terms, null);
+  }
+
+  public PlannedStop leavingRuns(@Nullable Boolean said) {
+    return new PlannedStop(stage, epoch, sinceMs, terms, said);
+  }
+
   public static PlannedStop none(long epoch) {
     return new PlannedStop(Stage.NONE, epoch, 0, null);
   }
@@ -74,7 +89,7 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
   }
 
   public PlannedStop at(Stage next, long wallMs) {
-    return new PlannedStop(next, epoch, wallMs, terms);
+    return new PlannedStop(next, epoch, wallMs, terms, leavesRuns);
   }
 
   /** A request from before this epoch no longer applies. */
@@ -101,7 +116,11 @@ public record PlannedStop(Stage stage, long epoch, long sinceMs, @Nullable Terms
   public PlannedStop under(Terms asked, long newEpoch, long wallMs) {
     if (terms != null && granted()) {
       return new PlannedStop(
-          stage, newEpoch, sinceMs, new Terms(terms.kind(), terms.percent(), asked.taskWaitMs()));
+          stage,
+          newEpoch,
+          sinceMs,
+          new Terms(terms.kind(), terms.percent(), asked.taskWaitMs()),
+          leavesRuns);
     }
     Stage next = asked.kind() == Kind.POOL || hasTurn() ? Stage.FINISHING : Stage.QUEUED;
     return new PlannedStop(next, newEpoch, wallMs, asked);

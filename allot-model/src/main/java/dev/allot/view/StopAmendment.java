@@ -24,6 +24,11 @@ public sealed interface StopAmendment extends Amendment {
   @Since(6)
   record StartsNothing(long epoch, PeerId member) implements StopAmendment {}
 
-  /** A member that has its turn waits for its tasks no longer. */
-  record ReadyToStop(long epoch, PeerId member) implements StopAmendment {}
+  /**
+   * A member that has its turn waits for its tasks no longer.
+   *
+   * @param leavesRuns see {@link PlannedStop}
+   */
+  record ReadyToStop(long epoch, PeerId member, @Since(7) @Nullable Boolean leavesRuns)
+      implements StopAmendment {}
 }

@@ -55,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final Departure departure;
   private Runnable expectEnd = () -> {};
+private Runnable leaveRuns = () -> {};
 
   /** Runs a peer until it has left the pool, after a drain or SIGTERM. */
   public static void run(NodeConfig config) throws IOException {
@@ -103,8 +104,7 @@ public final class Node implements AutoCloseable {
     this.log = log;
     try {
       departure = start(config, faults, crash);
-    } catch (IOException | RuntimeException e) {
-      close();
+    } catch (IOException | RuntimeException e) { leaveRuns.run(); close();
       throw e;
     }
   }
@@ -141,8 +141,11 @@ public final class Node implements AutoCloseable {
     StateFiles state = own(new StateFiles(data.state(), loop, log));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
     expectEnd = runner::expectEnd;
+    List<Path> imagesInUse = runner.keepRuns();
+    // A start that fails, as for a port that is still taken, must leave them to the next.
+    leaveRuns = runner.hasRecovered() ? runner::leaveRuns : leaveRuns;
     runner.useImages(
-        own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), log)));
+        own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), imagesInUse, log)));
     if (config.healthCheck() != null) {
       runner.useHealthCheck(config.healthCheck());
     }

@@ -223,7 +223,11 @@ public final class Peer implements Network.Listener {
   private void exit(Exit how) {
     if (!over) {
       over = true;
-      orphans.killAll();
+      if (how == Exit.RESTARTING) {
+        orphans.leaveToNextProcess();
+      } else {
+        orphans.killAll();
+      }
       world.loop().atEndOfTurn(() -> onExit.accept(how));
     }
   }
@@ -269,6 +273,8 @@ public final class Peer implements Network.Listener {
       exit(Exit.DRAINED);
     } else if (idleWatch != null) {
       exit(Exit.STOPPED);
+    } else if (plannedStop.granted() && plannedStop.leavesRuns()) {
+      orphans.whenSettled(plannedStop::depart);
     } else if (plannedStop.granted()) {
       orphans.killAll();
       plannedStop.depart();

@@ -75,6 +75,8 @@ final class StopReconciler {
     return stop.granted();
   }
 
+  boolean leavesRuns() { return stop.leavesRuns() != null; }
+
   /** An operator on its machine may reach no other peer, so it stays to say that it has left. */
   void depart() {
     Incarnation life = present.get();
@@ -103,8 +105,7 @@ final class StopReconciler {
     holder = self;
     if (!stop.granted() && (before.granted() || before.epoch() != stop.epoch())) {
       requireNonNull(present.get().duties()).worker.keepTasks();
-    }
-    if (stop.hasTurn() && (!before.hasTurn() || before.epoch() != stop.epoch())) {
+requireNonNull(present.get().duties()).worker.sealKeptRuns(false); } if (stop.hasTurn() && (!before.hasTurn() || before.epoch() != stop.epoch())) {
       turnAtMs = world.loop().nowMs();
       world.trace().log("it is this peer's turn to stop: finishing tasks");
     }
@@ -161,29 +162,52 @@ final class StopReconciler {
 
   private void finish(Incarnation life, Worker worker) {
     long waitedMs = world.loop().nowMs() - turnAtMs;
-    Long limitMs = requireNonNull(stop.terms()).taskWaitMs();
-    boolean overdue = limitMs != null && waitedMs >= limitMs;
-    boolean ready = worker.idle() && (overdue || !world.runner().outputAwaited());
+    boolean overdue = taskWaitIsOver();
+    boolean done = mayLeaveRuns(worker) ? worker.idleButForKeptRuns(true) : worker.idle();
+boolean ready = done && (overdue || !world.runner().outputAwaited());
     if (overdue && stop.is(Kind.POOL)) {
-      worker.interruptTasks(graceMs);
+      worker.interruptTasks(graceMs, false);
     } else if (overdue) {
       // They may as well run until the pool can spare this peer.
       ready = true;
     }
     if (ready && (waitedMs >= NOTICE_MS || stop.is(Kind.POOL))) {
-      life.membership.propose(new StopAmendment.ReadyToStop(stop.epoch(), life.context.self()));
+      life.membership.propose(new StopAmendment.ReadyToStop(stop.epoch(), life.context.self(), mayLeaveRuns(worker) ? true : null));
     }
   }
 
+  private boolean taskWaitIsOver() {
+    Long limitMs = requireNonNull(stop.terms()).taskWaitMs();
+    return limitMs != null && world.loop().nowMs() - turnAtMs >= limitMs;
+  }
+
+  private boolean mayLeaveRuns(Worker worker) { return stop.is(Kind.RESTART) && worker.keepsRuns();
+  }
+
+  
+
   private void handOver(Incarnation life, Duties duties) {
-    duties.worker.interruptTasks(graceMs);
-    if (!duties.worker.idle()) {
+    Worker worker = duties.worker;
+    boolean leavesRuns = mayLeaveRuns(worker) && leavesRuns();
+    boolean overdue = taskWaitIsOver();
+    // A step that began after the look below would end its run with this process.
+    worker.sealKeptRuns(leavesRuns);
+    // A run that it meant to leave may have begun to end since, or a drain may have overruled.
+    if (overdue || !leavesRuns()) {
+      worker.interruptTasks(graceMs, leavesRuns);
+    }
+    if (!(leavesRuns ? worker.idleButForKeptRuns(!overdue) : worker.idle())) {
+      worker.sealKeptRuns(leavesRuns && overdue);
       return;
     }
     life.membership.resign();
     // A pool of three has nobody to hand over to.
-    if (LeaveRules.halting(duties.router.view())
-        && (idleWatch.hasCome() || waitedEnoughForIdle())) {
+    if (!LeaveRules.halting(duties.router.view())) {
+      return;
+    }
+    if (leavesRuns) {
+      life.removed();
+    } else if (idleWatch.hasCome() || waitedEnoughForIdle()) {
       depart();
     }
   }

@@ -50,6 +50,15 @@ final class Devices {
             });
   }
 
+  /** An earlier process may have had others. */
+  boolean includes(Map<String, List<String>> names) {
+    return names.entrySet().stream()
+        .allMatch(
+            kind ->
+                free.containsKey(kind.getKey())
+                    && free.get(kind.getKey()).containsAll(kind.getValue()));
+  }
+
   /** For a task that has its devices already. */
   void inherit(Tenant task, Map<String, List<String>> names) {
     if (!task.devices().isEmpty()) {

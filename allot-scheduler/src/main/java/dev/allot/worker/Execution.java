@@ -2,7 +2,9 @@ package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
+import dev.allot.env.RecoveredRun;
 import dev.allot.env.Runner;
 import dev.allot.task.Assignment;
 import dev.allot.task.Offer;
@@ -90,19 +92,85 @@ final class Execution implements Tenant {
       Assignment assignment,
       int peerSlots,
       BiConsumer<Execution, Outcome> onEnd) {
+    this(
+        context,
+        runner,
+        shard,
+        assignment,
+        Shape.of(assignment.spec()),
+        peerSlots,
+        null,
+        context.loop().nowMs(),
+        onEnd);
+  }
+
+  private Execution(
+      Context context,
+      Runner runner,
+      int shard,
+      Assignment assignment,
+      Shape shape,
+      int peerSlots,
+      @Nullable Long givenLimitMb,
+      long arrivedAtMs,
+      BiConsumer<Execution, Outcome> onEnd) {
     this.context = context;
     this.runner = runner;
     this.shard = shard;
     this.assignment = assignment;
     this.onEnd = onEnd;
-    shape = Shape.of(assignment.spec());
+    this.shape = shape;
     slowableShape = shape.slowable();
-    limitMb = shape.limitMb(runner.memoryMb(), peerSlots);
+    limitMb = givenLimitMb != null ? givenLimitMb : shape.limitMb(runner.memoryMb(), peerSlots);
     ceilingMb = limitMb;
     standing = assignment.standing();
     allowanceMs = assignment.allowanceMs();
-    arrivedAtMs = context.loop().nowMs();
+    this.arrivedAtMs = arrivedAtMs;
     toldAtMs = arrivedAtMs;
+  }
+
+  /** A run of the peer's last process. It must be orphaned, and given a listener. */
+  static Execution recovered(
+      Context context, Runner runner, KeptRuns.KeptClaim claim, RecoveredRun found, Lease lease) {
+    RecoveredRun.Saved saved = found.saved();
+    var progress = Codec.PLAIN.decode(saved.progress(), KeptRuns.KeptProgress.class);
+    long savedAtMicros = context.loop().nowMicros() - saved.stoodMicros() - saved.ranOnMicros();
+    long startedAtMicros = savedAtMicros - progress.activeMicros() - progress.pausedMicros();
+    Assignment assignment = claim.assignment();
+    var execution =
+        new Execution(
+            context,
+            runner,
+            claim.shard(),
+            assignment,
+            Shape.of(assignment.spec()),
+            0,
+            claim.limitMb(),
+            startedAtMicros / 1000,
+            (_, _) -> {});
+    execution.lease = lease;
+    execution.speed = progress.speed();
+    execution.run =
+        new TaskRun(
+            context,
+            runner,
+            assignment,
+            TaskRun.launchOf(
+                claim.shard(), assignment, claim.opened(), claim.devices(), claim.limitMb()),
+            execution::leaseEndMicros,
+            execution::ended,
+            claim.startedAtWallMicros(),
+            startedAtMicros);
+    execution.run.resume(found, progress, saved.ranOnMicros());
+    return execution;
+  }
+
+  private long leaseEndMicros() {
+    return requireNonNull(lease).endsAtMicros();
+  }
+
+  private void ended(Outcome outcome) {
+    onEnd.accept(this, outcome);
   }
 
   @Override
@@ -329,12 +397,7 @@ final class Execution implements Tenant {
     lease = first;
     run =
         new TaskRun(
-            context,
-            runner,
-            assignment,
-            launch(devices),
-            () -> requireNonNull(lease).endsAtMicros(),
-            outcome -> onEnd.accept(this, outcome));
+            context, runner, assignment, launch(devices), this::leaseEndMicros, this::ended);
     run.start(prepared, ceilingMb, speed, lender);
     if (timeLimit != null) {
       run.setTimeLimit(timeLimit.ms());

@@ -5,6 +5,7 @@ import dev.allot.task.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Ends a worker's runs for its peer's stop. It reports none of them, so that no shard can hold the
@@ -25,22 +26,22 @@ final class Interruptions {
   }
 
   /** Does nothing if it has begun. */
-  void begin(long withinMs) {
+  void begin(long withinMs, Predicate<Execution> spared) {
     if (!begun) {
-      interruptAll(withinMs);
+      interruptAll(withinMs, spared);
     }
   }
 
   /** Of several calls, the earliest end counts. */
   void beginForGood(long withinMs) {
     forGood = true;
-    interruptAll(withinMs);
+    interruptAll(withinMs, _ -> false);
   }
 
   /** Lets each task run for as long as still leaves it its grace period within this time. */
-  private void interruptAll(long withinMs) {
+  private void interruptAll(long withinMs, Predicate<Execution> spared) {
     begun = true;
-    for (Execution execution : links.executions()) {
+    for (Execution execution : links.executions().stream().filter(spared.negate()).toList()) {
       long graceMs = Math.min(withinMs, execution.assignment.spec().policy().graceMsOrDefault());
       if (graceMs == withinMs) {
         interrupt(execution, graceMs);

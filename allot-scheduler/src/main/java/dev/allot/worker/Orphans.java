@@ -15,6 +15,12 @@ import java.util.function.Consumer;
  * process's next {@link Worker} takes them over.
  */
 public final class Orphans {
+  /** A freeze has taken hold by then, so no run is still on its way to its end unseen. */
+  private static final long SETTLING_STEP_MS = 250;
+
+  private static final long MOST_SETTLING_MS = 60_000;
+
+  final KeptRuns kept = new KeptRuns();
   private final Loop loop;
   private final Runner runner;
   private final Set<Execution> runs = new LinkedHashSet<>();
@@ -59,8 +65,41 @@ public final class Orphans {
 
   private void ended(Execution run, Outcome outcome) {
     if (runs.remove(run)) {
-      keep(run.shard, run.run().withDetails(outcome, run.arrivedAtMs));
+      Outcome whole = run.run().withDetails(outcome, run.arrivedAtMs);
+      kept.ended(run.shard, whole);
+      keep(run.shard, whole);
     }
+  }
+
+  /** Goes on once the next process would find each run or its outcome, or else after a while. */
+  public void whenSettled(Runnable next) {
+    settleBy(loop.nowMs() + MOST_SETTLING_MS, next);
+  }
+
+  private void settleBy(long untilMs, Runnable next) {
+    if (runs.isEmpty()) {
+      next.run();
+      return;
+    }
+    loop.afterMs(
+        SETTLING_STEP_MS,
+        () -> {
+          if (loop.nowMs() >= untilMs
+              || runs.stream().allMatch(run -> run.run().outlivesProcess())) {
+            next.run();
+          } else {
+            settleBy(untilMs, next);
+          }
+        });
+  }
+
+  /** For a process that will be started again. */
+  public void leaveToNextProcess() {
+    if (!kept.isEmpty()) {
+      runner.leaveRuns();
+    }
+    runs.removeIf(run -> run.run().outlivesProcess());
+    killAll();
   }
 
   /** For a process that will not join again. */

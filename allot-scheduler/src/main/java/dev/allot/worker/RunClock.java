@@ -68,6 +68,14 @@ final class RunClock {
     changes.add(new Reading(nowMicros, 1, false, 0, 0, 0, 0));
   }
 
+  /**
+   * Goes on from a reading of an earlier process's clock, and stands still from that later time.
+   */
+  void resume(Reading saved, long frozenAtMicros) {
+    changes.add(saved);
+    changes.add(saved.then(frozenAtMicros, saved.speed, true));
+  }
+
   void change(long nowMicros, double speed, boolean paused) {
     followLease(nowMicros);
     changes.add(changes.getLast().then(nowMicros, speed, paused));

@@ -148,6 +148,10 @@ final class ShardLink {
     unrecorded.remove(claim);
   }
 
+  boolean allRecorded() {
+    return unrecorded.isEmpty();
+  }
+
   boolean idle() {
     return executions.isEmpty() && unrecorded.isEmpty();
   }

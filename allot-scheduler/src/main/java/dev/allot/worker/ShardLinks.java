@@ -112,17 +112,20 @@ final class ShardLinks {
     }
     for (ShardLink link : links.values()) {
       for (Execution run : List.copyOf(link.executions.values())) {
+        boolean waitedFor =
+            view.poolConfig().lanes().lostAfterMsOf(run.lane()) > 0
+                && loop.nowMs() - run.arrivedAtMs >= OwnerMessage.Orphan.LEAST_RUN_MS;
         if (run.started()
             && !run.run().interrupted()
-            && view.poolConfig().lanes().lostAfterMsOf(run.lane()) > 0
-            && loop.nowMs() - run.arrivedAtMs >= OwnerMessage.Orphan.LEAST_RUN_MS) {
+            && (waitedFor || orphans.kept.has(link.shard, run.assignment.claim()))) {
           link.executions.remove(run.assignment.claim());
           orphans.keep(run);
         }
       }
       for (Outcome outcome : link.unrecordedOutcomes()) {
-        if (outcome.startedAtMs() > 0
-            && loop.wallMs() - outcome.startedAtMs() >= OwnerMessage.Orphan.LEAST_RUN_MS) {
+        if (orphans.kept.has(link.shard, outcome.claim())
+            || (outcome.startedAtMs() > 0
+                && loop.wallMs() - outcome.startedAtMs() >= OwnerMessage.Orphan.LEAST_RUN_MS)) {
           orphans.keep(link.shard, outcome);
         }
       }
@@ -131,6 +134,10 @@ final class ShardLinks {
 
   boolean idle() {
     return links.values().stream().allMatch(ShardLink::idle);
+  }
+
+  boolean allRecorded() {
+    return links.values().stream().allMatch(ShardLink::allRecorded);
   }
 
   List<Execution> executions() {

@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Times;
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
+import dev.allot.spec.TaskSpec;
 import dev.allot.task.Assignment;
 import dev.allot.task.AttemptToken;
 import dev.allot.task.Outcome;
@@ -87,6 +91,8 @@ final class TaskRun {
   private boolean requeued;
   private @Nullable TaskSignal warningToCome;
   private Runner.@Nullable Run process;
+  private @Nullable RunHandle handle;
+  private boolean askedToKeep;
   private Loop.@Nullable Timer timer;
   private @Nullable Stop stop;
 
@@ -103,6 +109,26 @@ final class TaskRun {
       Runner.Launch launch,
       LongSupplier leaseEndMicros,
       Consumer<Outcome> onEnd) {
+    this(
+        context,
+        runner,
+        assignment,
+        launch,
+        leaseEndMicros,
+        onEnd,
+        context.loop().wallMicros(),
+        context.loop().nowMicros());
+  }
+
+  TaskRun(
+      Context context,
+      Runner runner,
+      Assignment assignment,
+      Runner.Launch launch,
+      LongSupplier leaseEndMicros,
+      Consumer<Outcome> onEnd,
+      long startedAtWallMicros,
+      long startedAtMicros) {
     this.context = context;
     this.runner = runner;
     this.assignment = assignment;
@@ -115,8 +141,8 @@ final class TaskRun {
     Long lanes = assignment.team().timeLimitMs();
     timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
     warningToCome = launch.policy().warning();
-    startedAtWallMicros = loop.wallMicros();
-    startedAtMicros = loop.nowMicros();
+    this.startedAtWallMicros = startedAtWallMicros;
+    this.startedAtMicros = startedAtMicros;
     startedAtMs = startedAtWallMicros / 1000;
     clock = new RunClock(startedAtMicros, sleepMs == null ? leaseEndMicros : () -> Long.MAX_VALUE);
   }
@@ -127,11 +153,21 @@ final class TaskRun {
       Map<String, List<String>> devices,
       long limitMb,
       Sealer sealer) {
+    return launchOf(
+        shard, assignment, AttemptToken.opened(shard, assignment, sealer), devices, limitMb);
+  }
+
+  static Runner.Launch launchOf(
+      int shard,
+      Assignment assignment,
+      TaskSpec opened,
+      Map<String, List<String>> devices,
+      long limitMb) {
     return Runner.Launch.of(
             new TaskId(shard, assignment.task()).toString(),
             assignment.acceptedAtMs(),
             assignment.attempt(),
-            AttemptToken.opened(shard, assignment, sealer),
+            opened,
             assignment.slots(),
             devices,
             (int) assignment.team().identity(),
@@ -170,6 +206,74 @@ final class TaskRun {
     setTimer();
   }
 
+  /** In place of {@link #start}. It is paused. */
+  void resume(RecoveredRun found, KeptRuns.KeptProgress saved, long ranOnMicros) {
+    long savedAtMicros = startedAtMicros + saved.activeMicros() + saved.pausedMicros();
+    clock.resume(
+        new RunClock.Reading(
+            savedAtMicros,
+            saved.speed(),
+            saved.paused(),
+            saved.activeMicros(),
+            saved.givenMicros(),
+            saved.slowedMicros(),
+            saved.pausedMicros()),
+        savedAtMicros + ranOnMicros);
+    speed = saved.speed();
+    paused = true;
+    timeLimitMs = saved.timeLimitMs();
+    beyondLimitMs = saved.beyondLimitMs();
+    warningToCome = saved.warningToCome() ? warningToCome : null;
+    lenders.addAll(saved.lenders());
+    ceilingMb = launch.memoryMb();
+    askedToKeep = true;
+    handle = found.handle();
+    process = found.resume(launch.withSpeed(speedOfProcess()), this::end);
+  }
+
+  /** Has it outlive this process. Only the first call can answer with a handle. */
+  @Nullable RunHandle keep(int shard) {
+    if (askedToKeep || process == null || ended || stop != null) {
+      return null;
+    }
+    askedToKeep = true;
+    TaskSpec opened = AttemptToken.opened(shard, assignment, context.sealer());
+    var claim =
+        new KeptRuns.KeptClaim(
+            shard, assignment, opened, launch.devices(), launch.memoryMb(), startedAtWallMicros);
+    handle = process.keep(Codec.PLAIN.encode(claim));
+    save();
+    return handle;
+  }
+
+  boolean outlivesProcess() {
+    return handle != null && handle.holds();
+  }
+
+  boolean visited() {
+    return handle != null && handle.visited();
+  }
+
+  /** A run that was told to end is not saved, as its heir would take that end for its own. */
+  private void save() {
+    if (handle != null) {
+      RunClock.Reading now = now();
+      var progress =
+          new KeptRuns.KeptProgress(
+              now.speed(),
+              now.paused(),
+              now.activeMicros(),
+              now.givenMicros(),
+              now.slowedMicros(),
+              now.pausedMicros(),
+              timeLimitMs,
+              beyondLimitMs,
+              warningToCome != null,
+              lenders);
+      handle.save(stop == null ? Codec.PLAIN.encode(progress) : null);
+    }
+  }
+
   void setSpeed(double next, int lender) {
     if (next == speed || ended) {
       return;
@@ -177,6 +281,7 @@ final class TaskRun {
     name(lender);
     speed = next;
     clock.change(loop.nowMicros(), speed, paused);
+    save();
     context.trace().runSpeed(context.self(), taskId, assignment.attempt(), speed);
     if (process != null) {
       process.setSpeed(speedOfProcess());
@@ -199,6 +304,7 @@ final class TaskRun {
     }
     paused = pause;
     clock.change(loop.nowMicros(), speed, paused);
+    save();
     if (process != null && paused) {
       process.freeze();
     } else if (process != null) {
@@ -225,6 +331,7 @@ final class TaskRun {
     if (ms > 0 && leftMicros > launch.policy().warningLeadMs(ms) * 1000) {
       warningToCome = launch.policy().warning();
     }
+    save();
     setTimer();
   }
 
@@ -368,6 +475,7 @@ final class TaskRun {
     } else if (!stopsForItself()) {
       stop = new Stop(cause, reason, exitCode, stop.told());
     }
+    save();
     if (process != null) {
       process.explainStop(requireNonNull(stop).reason());
     }
@@ -472,6 +580,7 @@ final class TaskRun {
         && limitLeftMicros(process) <= warningLeadMicros()) {
       process.signal(warningToCome);
       warningToCome = null;
+      save();
     }
     if (process != null && limitLeftMicros(process) <= 0) {
       stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);

@@ -1,9 +1,12 @@
 package dev.allot.worker;
 
+import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.lane.LaneTree;
 import dev.allot.routing.Router;
@@ -18,6 +21,7 @@ import dev.allot.task.Urgency;
 import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,9 @@ public final class Worker {
 
   /** An orphan that is not adopted in this time lends its slots, as any paused task does. */
   private static final long ORPHAN_KEEPS_SLOTS_MS = 5_000;
+
+  /** A restart waits for the tasks of a lane whose {@code lost_after} is less. */
+  private static final long LEAST_PATIENCE_FOR_A_RESTART_MS = 60_000;
 
   /** A decider that asks eight peers for room then seldom misses them all. */
   private static final int HEADROOM_ON_ONE_IN = 4;
@@ -64,6 +71,7 @@ public final class Worker {
   private final Interruptions interruptions;
   private final FailingJobs failures = new FailingJobs();
 
+  private KeptRuns kept = new KeptRuns();
   private long lenderRefusedUntilMs = Long.MIN_VALUE;
   private boolean frozen;
   private boolean cordoned;
@@ -102,8 +110,13 @@ public final class Worker {
     reviewLater();
   }
 
-  /** Takes over what earlier incarnations have left. Call it before the first view. */
+  /**
+   * Takes over what earlier incarnations and processes have left. Call it before the first view.
+   */
   public void inherit(Orphans orphans) {
+    kept = orphans.kept;
+    kept.seal(false);
+    runner.recover().forEach(found -> recover(found, orphans));
     orphans.handTo(
         run -> {
           run.orphan();
@@ -115,6 +128,29 @@ public final class Worker {
           }
         },
         (shard, outcome) -> links.to(shard).inherit(outcome, context.loop().nowMs()));
+  }
+
+  private void recover(RecoveredRun found, Orphans orphans) {
+    try {
+      RecoveredRun.Saved saved = found.saved();
+      var claim = Codec.PLAIN.decode(saved.claim(), KeptRuns.KeptClaim.class);
+      Assignment assignment = claim.assignment();
+      byte[] outcome = saved.outcome();
+      boolean fits = assignment.slots() <= slots && devices.includes(claim.devices());
+      if (router.view().level() < OwnerMessage.Orphan.FROM_LEVEL || (outcome == null && !fits)) {
+        found.discard();
+        return;
+      }
+      if (outcome == null) {
+        orphans.keep(Execution.recovered(lasting, runner, claim, found, lease));
+      } else {
+        orphans.keep(claim.shard(), Codec.PLAIN.decode(outcome, Outcome.class));
+      }
+      kept.add(claim.shard(), assignment, found.handle());
+    } catch (UncheckedIOException e) {
+      context.trace().log("a task of this peer's last process cannot go on: " + e.getMessage());
+      found.discard();
+    }
   }
 
   /** Its incarnation is removed. It leaves its long runs to the next, and kills the others. */
@@ -160,7 +196,10 @@ public final class Worker {
 
   public void receive(WorkerMessage.Orders orders) {
     ShardLink link = links.to(orders.shard());
-    orders.recorded().forEach(link::recorded);
+    for (long claim : orders.recorded()) {
+      link.recorded(claim);
+      kept.release(link.shard, claim);
+    }
     for (WorkerMessage.Decisive result : orders.results()) {
       runner.resultRecorded(new TaskId(orders.shard(), result.task()).toString(), result.attempt());
     }
@@ -268,6 +307,47 @@ public final class Worker {
     return links.idle();
   }
 
+  /** Whether a restart may leave runs to the next process. A drain or a stop overrules that. */
+  public boolean keepsRuns() {
+    return runner.keepsRuns()
+        && !draining
+        && router.view().level() >= OwnerMessage.Orphan.FROM_LEVEL;
+  }
+
+  /** As {@link #idle}, but for the runs that a restart would not end. */
+  public boolean idleButForKeptRuns(boolean sparingVisitors) {
+    return links.allRecorded()
+        && links.executions().stream()
+            .allMatch(
+                each -> outlastsARestart(each) && (!sparingVisitors || !each.run().visited()));
+  }
+
+  /** See {@link RunHandle#seal}. */
+  public void sealKeptRuns(boolean wanted) {
+    kept.seal(wanted);
+  }
+
+  private boolean outlastsARestart(Execution execution) {
+    return execution.started()
+        && execution.run().outlivesProcess()
+        && lostAfterMsOf(execution) >= LEAST_PATIENCE_FOR_A_RESTART_MS;
+  }
+
+  private long lostAfterMsOf(Execution execution) {
+    return router.view().poolConfig().lanes().lostAfterMsOf(execution.lane());
+  }
+
+  private void keepIfDue(Execution execution) {
+    if (execution.started()
+        && context.loop().nowMs() - execution.arrivedAtMs >= OwnerMessage.Orphan.LEAST_KEPT_MS
+        && lostAfterMsOf(execution) > 0) {
+      RunHandle handle = execution.run().keep(execution.shard);
+      if (handle != null) {
+        kept.add(execution.shard, execution.assignment, handle);
+      }
+    }
+  }
+
   public boolean startsNothing() {
     return health.startsNothing();
   }
@@ -279,8 +359,8 @@ public final class Worker {
   }
 
   /** Ends its tasks within this time. They run again once this peer is removed. */
-  public void interruptTasks(long withinMs) {
-    interruptions.begin(withinMs);
+  public void interruptTasks(long withinMs, boolean sparingKeptRuns) {
+    interruptions.begin(withinMs, execution -> sparingKeptRuns && outlastsARestart(execution));
   }
 
   /** Undoes {@link #interruptTasks}, as the peer stays after all. */
@@ -325,6 +405,10 @@ public final class Worker {
     held.giveBackOverdue();
     reservations.giveBackOverdue();
     List<Execution> all = links.executions();
+    if (keepsRuns()) {
+      all.forEach(this::keepIfDue);
+    }
+    runner.keepRunsFor(kept.patienceMs(router.view().poolConfig().lanes()));
     all.forEach(Execution::checkCeiling);
     room.setCeilings();
     pauseOrResume(all);
@@ -562,6 +646,7 @@ public final class Worker {
         router.view().level() >= 7
             ? execution.run().withDetails(bare, execution.arrivedAtMs)
             : bare;
+    kept.ended(execution.shard, outcome);
     sickness.ended(execution, outcome);
     if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {
       room.succeeded(execution, outcome.peakMemoryMb());

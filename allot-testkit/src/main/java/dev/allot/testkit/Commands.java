@@ -46,6 +46,9 @@ public final class Commands {
   /** Why tasks cannot use its GPUs, if they cannot. */
   public @Nullable String gpuFault;
 
+  /** Whether runs can outlive the machine's process, though not a loss of its power. */
+  public boolean keepsRuns;
+
   private static final long DEFAULT_MEMORY_MB = 4096;
   private static final long DEFAULT_USE_MB = 100;
 

@@ -1,6 +1,7 @@
 package dev.allot.testkit;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Address;
 import dev.allot.env.Credential;
@@ -9,6 +10,7 @@ import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
 import dev.allot.env.Network;
 import dev.allot.env.Notifier;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
 import java.util.ArrayList;
@@ -75,6 +77,11 @@ public final class Machine {
     return endpoint == null || runner == null ? List.of() : runner.acting();
   }
 
+  /** What its process keeps of runs that have ended. Each is a process on a real machine. */
+  public List<RunHandle> keptEnds() {
+    return endpoint == null || runner == null ? List.of() : runner.keptEnds();
+  }
+
   /** Gives its later processes a program for notices. */
   public void notifyBy(Function<Loop, Notifier> program) {
     notifier = program;
@@ -99,7 +106,7 @@ public final class Machine {
     checkState(endpoint == null, "%s already runs a process", this);
     ProcessLoop loop = new ProcessLoop(world, this);
     Endpoint network = new Endpoint(world, this, loop);
-    runner = new SimulatedRunner(loop, commands);
+    runner = new SimulatedRunner(loop, commands, poweredOff ? null : runner);
     Environment environment =
         new Environment(
             loop,
@@ -142,6 +149,7 @@ public final class Machine {
     }
     Endpoint closing = endpoint;
     endpoint = null;
+    requireNonNull(runner).freezeForGood();
     closing.loop().kill();
     closing.close();
     disk.loseUnsyncedWrites();

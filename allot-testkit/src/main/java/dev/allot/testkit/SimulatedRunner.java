@@ -10,6 +10,8 @@ import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.env.Address;
 import dev.allot.env.Loop;
+import dev.allot.env.RecoveredRun;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.spec.FileSpec;
@@ -25,10 +27,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pretends to run commands. {@code sleep SECONDS} takes that long, as does {@code stubborn
  * SECONDS}, which ignores SIGTERM, and {@code obliging SECONDS}, which exits with 0 at it. {@code
- * compute SECONDS} takes longer if it is slowed, and prints the microsecond at which it began,
- * {@code ranks SECONDS} does so too, with a thread in lock step for each slot, {@code signalled}
- * dies at once and is in doubt for a second, {@code false} exits with 1, and anything else succeeds
- * at once. What is kept of an attempt that has no result is always empty.
+ * stepping SECONDS} is in a step, and cannot be kept, half of that time. {@code compute SECONDS}
+ * takes longer if it is slowed, and prints the microsecond at which it began, {@code ranks SECONDS}
+ * does so too, with a thread in lock step for each slot, {@code signalled} dies at once and is in
+ * doubt for a second, {@code false} exits with 1, and anything else succeeds at once. What is kept
+ * of an attempt that has no result is always empty.
  */
 final class SimulatedRunner implements Runner {
   private static final long SPAWN_MICROS = 3000;
@@ -36,6 +39,7 @@ final class SimulatedRunner implements Runner {
   /** The part of a spawn that cannot be prepared. */
   private static final long EXEC_MICROS = 1000;
 
+  private static final long STEP_MICROS = 70_000;
   private static final long DOUBT_MICROS = 1_000_000;
   private static final long STORE_RETRY_MICROS = 250_000;
   private static final int TERMINATED_EXIT_CODE = 143;
@@ -51,7 +55,17 @@ final class SimulatedRunner implements Runner {
   private final Set<Command> live = new LinkedHashSet<>();
   private long leaseEndMicros = Long.MAX_VALUE;
 
-  SimulatedRunner(Loop loop, Commands commands) {
+  private final Set<Handle> handles = new LinkedHashSet<>();
+  private boolean recovered;
+  private long patienceMs;
+  private long vigilEndMicros;
+
+  /** {@code last} is that of the machine's last process, unless the power has failed since. */
+  SimulatedRunner(Loop loop, Commands commands, @Nullable SimulatedRunner last) {
+    if (last != null && commands.keepsRuns && loop.nowMicros() <= last.vigilEndMicros) {
+      patienceMs = last.patienceMs;
+      last.handles.forEach(left -> handles.add(new Handle(left)));
+    }
     this.loop = loop;
     this.commands = commands;
     launcher = new SimulatedLauncher(loop, commands);
@@ -111,11 +125,7 @@ final class SimulatedRunner implements Runner {
   }
 
   private Command command(Launch launch, Consumer<Exit> listener) {
-    Consumer<Exit> onExit =
-        exit -> {
-          commands.keptOutput.add(launch.taskId() + "#" + launch.attempt());
-          listener.accept(exit);
-        };
+    Consumer<Exit> onExit = keepingOutput(launch, listener);
     if (commands.launchesFail) {
       Exit fault = Exit.ofPeerFault("this peer cannot run commands", false);
       return new Command(0, 0, () -> 0, false, _ -> onExit.accept(fault));
@@ -156,12 +166,15 @@ final class SimulatedRunner implements Runner {
     boolean stubborn = program.equals("stubborn");
     boolean obliging = program.equals("obliging");
     long micros =
-        computes || stubborn || obliging || program.equals("sleep")
+        computes || stubborn || obliging || program.equals("sleep") || program.equals("stepping")
             ? (long) (Double.parseDouble(command.get(1)) * 1e6)
             : 0;
     Command run = new Command(micros, program.equals("false") ? 1 : 0, useMb, computes, onExit);
     run.advance(-commands.launchDelayMicros);
     run.ignoresTerm = stubborn;
+    if (program.equals("stepping")) {
+      run.stepLater();
+    }
     run.otherRanks = program.equals("ranks") ? launch.slots() - 1 : 0;
     run.diesOfSignal = program.equals("signalled");
     run.collects = files != null && !files.globs().isEmpty();
@@ -185,6 +198,157 @@ final class SimulatedRunner implements Runner {
     held.forEach(command -> command.change(() -> {}));
     leaseEndMicros = loop.nowMicros() + forMicros;
     held.forEach(command -> command.change(() -> {}));
+  }
+
+  @Override
+  public boolean keepsRuns() {
+    return commands.keepsRuns;
+  }
+
+  @Override
+  public void keepRunsFor(long ms) {
+    patienceMs = ms;
+  }
+
+  @Override
+  public List<RecoveredRun> recover() {
+    List<RecoveredRun> found = recovered ? List.of() : List.copyOf(handles);
+    recovered = true;
+    return found;
+  }
+
+  List<RunHandle> keptEnds() {
+    return handles.stream()
+        .filter(handle -> handle.run.ended)
+        .<RunHandle>map(handle -> handle)
+        .toList();
+  }
+
+  /** Does what the janitor does when the process ends. */
+  void freezeForGood() {
+    vigilEndMicros = loop.nowMicros() + patienceMs * 1000;
+    handles.removeIf(handle -> handle.outcome == null && !handle.holds());
+    for (Handle handle : handles) {
+      if (handle.own) {
+        handle.run.advanceToNow();
+      }
+      if (handle.frozenAtMicros < 0) {
+        handle.frozenAtMicros = Math.clamp(leaseEndMicros, handle.savedAtMicros, loop.nowMicros());
+      }
+    }
+  }
+
+  private final class Handle implements RunHandle, RecoveredRun {
+    private final byte[] claim;
+    private Command run;
+    private boolean own;
+    private byte @Nullable [] progress;
+    private byte @Nullable [] outcome;
+    private long savedAtMicros;
+    private long frozenAtMicros = -1;
+
+    Handle(Command run, byte[] claim) {
+      this.run = run;
+      this.claim = claim;
+      own = true;
+    }
+
+    Handle(Handle left) {
+      run = left.run;
+      claim = left.claim;
+      progress = left.progress;
+      outcome = left.outcome;
+      savedAtMicros = left.savedAtMicros;
+      frozenAtMicros = left.frozenAtMicros;
+    }
+
+    @Override
+    public void save(byte @Nullable [] next) {
+      progress = next;
+      savedAtMicros = loop.nowMicros();
+      frozenAtMicros = -1;
+    }
+
+    @Override
+    public void saveOutcome(byte[] last) {
+      outcome = last;
+    }
+
+    @Override
+    public boolean holds() {
+      return progress != null && !run.ended && !run.storing && !run.inStep;
+    }
+
+    @Override
+    public boolean visited() {
+      return false;
+    }
+
+    @Override
+    public void seal(boolean wanted) {
+      run.sealed = wanted;
+    }
+
+    @Override
+    public void release() {
+      handles.remove(this);
+    }
+
+    @Override
+    public Saved saved() {
+      return new Saved(
+          claim,
+          outcome,
+          requireNonNullElse(progress, new byte[0]),
+          frozenAtMicros - savedAtMicros,
+          loop.nowMicros() - frozenAtMicros);
+    }
+
+    @Override
+    public RunHandle handle() {
+      return this;
+    }
+
+    @Override
+    public Run resume(Launch launch, Consumer<Exit> onExit) {
+      Command left = run;
+      run = command(launch, onExit, left);
+      own = true;
+      live.add(run);
+      run.freeze();
+      return run;
+    }
+
+    @Override
+    public void discard() {
+      release();
+    }
+  }
+
+  /** Goes on with a command of an earlier process. */
+  private Command command(Launch launch, Consumer<Exit> onExit, Command left) {
+    Command run =
+        new Command(0, left.code, left.useMb, left.computes, keepingOutput(launch, onExit));
+    run.launch = launch;
+    run.beganAtMicros = left.beganAtMicros;
+    run.remainingMicros = left.remainingMicros;
+    run.keptFromCpuMicros = left.keptFromCpuMicros;
+    run.unsureMicros = left.unsureMicros;
+    run.sinceMicros = left.sinceMicros;
+    run.speed = launch.speed();
+    run.frozen = true;
+    run.ignoresTerm = left.ignoresTerm;
+    run.otherRanks = left.otherRanks;
+    run.codeAtTerm = left.codeAtTerm;
+    run.collects = left.collects;
+    return run;
+  }
+
+  private Consumer<Exit> keepingOutput(Launch launch, Consumer<Exit> listener) {
+    return exit -> {
+      commands.keptOutput.add(launch.taskId() + "#" + launch.attempt());
+      listener.accept(exit);
+    };
   }
 
   /** The commands that could act at this moment, also if their peer is stopped. */
@@ -275,6 +439,8 @@ final class SimulatedRunner implements Runner {
     private boolean evicted;
     private boolean collects;
     private boolean storing;
+    private boolean inStep;
+    private boolean sealed;
     private boolean launching;
     private SimulatedLauncher.@Nullable Turn turn;
     private boolean frozen;
@@ -295,9 +461,27 @@ final class SimulatedRunner implements Runner {
       this.onExit = onExit;
     }
 
+    void stepLater() {
+      loop.afterMicros(
+          STEP_MICROS,
+          () -> {
+            inStep = frozen ? inStep : !inStep && !sealed;
+            if (!ended) {
+              stepLater();
+            }
+          });
+    }
+
     void advance(long micros) {
       beganAtMicros -= micros;
       remainingMicros -= (double) micros;
+    }
+
+    @Override
+    public RunHandle keep(byte[] claim) {
+      var handle = new Handle(this, claim);
+      handles.add(handle);
+      return handle;
     }
 
     @Override
@@ -437,10 +621,7 @@ final class SimulatedRunner implements Runner {
     }
 
     /** A process goes on while its peer is stopped, so what remains may be negative. */
-    private void change(Runnable change) {
-      if (ended) {
-        return;
-      }
+    private void advanceToNow() {
       double passedMicros = (double) (loop.nowMicros() - sinceMicros);
       double ranMicros = ranSinceChangeMicros();
       keptFromCpuMicros += keptSinceChangeMicros();
@@ -448,6 +629,13 @@ final class SimulatedRunner implements Runner {
       sinceMicros = loop.nowMicros();
       remainingMicros -= ranMicros * pace();
       remainingMicros -= remainingMicros < 1 ? passedMicros - ranMicros : 0;
+    }
+
+    private void change(Runnable change) {
+      if (ended) {
+        return;
+      }
+      advanceToNow();
       change.run();
       if (exit != null) {
         exit.cancel();

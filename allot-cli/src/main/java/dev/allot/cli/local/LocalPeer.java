@@ -1,5 +1,7 @@
 package dev.allot.cli.local;
 
+import dev.allot.exec.cell.CellMaker;
+import java.io.File;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -168,13 +170,16 @@ public final class LocalPeer {
   /** Kills the peer and deletes its data folder. */
   public void wipe() {
     kill();
-    Waiting.until(this::isCleanedUp, CLEAN_UP_LIMIT);
+    Waiting.until(this::cleanUp, CLEAN_UP_LIMIT);
     FolderChores.delete(dataDir());
   }
 
-  /** A killed peer's janitor removes its cells, which must not meet another's deleting. */
-  boolean isCleanedUp() {
-    String[] left = dataDir().resolve("tasks").toFile().list((_, name) -> name.contains("cells"));
+  /** Has a killed peer's janitor remove its cells, which must not meet another's deleting. */
+boolean cleanUp() {
+  File[] left = dataDir().resolve("tasks").toFile().listFiles((_, name) -> name.contains("cells"));
+  for (File cells : left == null ? new File[0] : left) {
+    var _ = new File(cells, CellMaker.AWAITED).delete();
+  }
     return left == null || left.length == 0;
   }
 

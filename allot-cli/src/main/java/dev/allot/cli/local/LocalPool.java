@@ -160,7 +160,7 @@ public final class LocalPool implements AutoCloseable {
   public synchronized void close() {
     peers.forEach(peer -> peer.process().ifPresent(ProcessHandle::destroyForcibly));
     peers.forEach(LocalPeer::kill);
-    Waiting.until(() -> peers.stream().allMatch(LocalPeer::isCleanedUp), LocalPeer.CLEAN_UP_LIMIT);
+    Waiting.until(() -> peers.stream().allMatch(LocalPeer::cleanUp), LocalPeer.CLEAN_UP_LIMIT);
   }
 
   /** Kills every peer and deletes the pool's own files, then its folder if that leaves it empty. */

@@ -40,12 +40,16 @@ public final class EtcMirror {
     Path root = Folders.create(folder.resolve(ROOT), "rwxr-xr-x");
     Folders.create(root.resolve(NAME), "rwxr-xr-x");
     for (Path top : Folders.list(Path.of("/"))) {
-      if (!top.equals(ETC)) {
-        Files.createSymbolicLink(root.resolve(top.getFileName()), top);
+      Path link = root.resolve(top.getFileName());
+      if (!top.equals(ETC) && !Files.isSymbolicLink(link)) {
+        Files.createSymbolicLink(link, top);
       }
     }
     for (Path list : LaneNames.LISTS) {
-      Folders.replace(folder.resolve(list.getFileName()), "", "rw-r--r--");
+      // An inherited cell has a mount on it.
+      if (Files.notExists(folder.resolve(list.getFileName()))) {
+        Folders.replace(folder.resolve(list.getFileName()), "", "rw-r--r--");
+      }
     }
     listed = relink();
   }

@@ -1,5 +1,6 @@
 package dev.allot.exec.cell;
 
+import dev.allot.api.Since;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.TaskUser;
@@ -17,6 +18,7 @@ import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.limit.WeightScale;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cell {
 
+  private final String name;
   private final Zygote zygote;
   private final Proxy first;
   private final FilePlan plan;
@@ -52,8 +55,25 @@ public final class Cell {
   private boolean filtersGpus;
   private @Nullable ForkServer server;
 
-  /** Forks the first process, and throws with the system's own words if that fails. */
+  /** What a later process needs to find it again. */
+  @Since(7)
+  public record Saved(
+      String name,
+      String folder,
+      String inside,
+      @Nullable String image,
+      long firstPid,
+      long memoryBytes,
+      long processes,
+      boolean filtersGpus) {}
+
+  /**
+   * Forks the first process unless it is given one, and throws with the system's own words if that
+   * fails.
+   */
   Cell(
+      String name,
+      @Nullable Proxy running,
       Zygote zygote,
       Isolation isolation,
       FilePlan plan,
@@ -62,6 +82,7 @@ public final class Cell {
       WeightScale weights,
       Confinement confinement)
       throws IOException {
+    this.name = name;
     this.zygote = zygote;
     this.plan = plan;
     this.files = files;
@@ -72,7 +93,10 @@ public final class Cell {
     Cgroup freezer = cgroups.freezer();
     deadMansSwitch =
         freezer == null || groups.hasBrake() ? null : new DeadMansSwitch(zygote, freezer);
-    first = zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
+    first =
+        running != null
+            ? running
+            : zygote.fork(isolation == Isolation.NAMESPACES ? Namespaces.CLONE_FLAGS : 0);
     ProcessHandle handle = ProcessHandle.of(first.pid()).orElse(null);
     if (handle == null
         || !Files.exists(Path.of("/proc/%d/task/%<d/children".formatted(first.pid())))) {
@@ -103,6 +127,39 @@ public final class Cell {
       spills.add(new SpillFile(files.onHost(), stream));
       spills.getLast().handTo(first);
     }
+  }
+
+  public Saved saved() {
+    CellGroups.Limits limits = groups.limits();
+    return new Saved(
+        name,
+        files.onHost().toString(),
+        files.inside().toString(),
+        files.image() == null ? null : files.image().toString(),
+        first.pid(),
+        limits.memoryBytes(),
+        limits.processes(),
+        filtersGpus);
+  }
+
+  /** In place of {@link #setUp}. */
+  void reattach(Saved saved, Descriptor ofOutput, Descriptor ofErrors) throws IOException {
+    spills.addAll(List.of(new SpillFile(ofOutput, 1), new SpillFile(ofErrors, 2)));
+    filtersGpus = saved.filtersGpus();
+    groups.reopen(new CellGroups.Limits(saved.memoryBytes(), saved.processes()));
+    processes.takeOver();
+  }
+
+  /** What must stay open for it to outlive the peer. */
+  public List<Descriptor> toHold() {
+    return List.of(first.connection(), ((Namespaces) confinement).pidRange());
+  }
+
+  /** In place of {@link #prepare}. */
+  public Spawn resume(Command command, TaskUser user, Spawn.Saved saved, List<byte[]> replies)
+      throws IOException {
+    confinement.reattach(first.pid(), user);
+    return new Spawn(command, saved, groups, replies);
   }
 
   boolean canServe(FilePlan currentPlan) {

@@ -1,11 +1,13 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.account.EtcMirror;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.JanitorWatch;
 import dev.allot.exec.host.Keyrings;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.host.Vigil;
 import dev.allot.exec.host.Zygote;
 import dev.allot.exec.isolation.Confinement;
 import dev.allot.exec.isolation.FilePlans;
@@ -15,6 +17,7 @@ import dev.allot.exec.isolation.NameKeeper;
 import dev.allot.exec.isolation.Namespaces;
 import dev.allot.exec.isolation.PidRange;
 import dev.allot.exec.limit.Capacity;
+import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroups;
 import dev.allot.exec.limit.CpuPriority;
 import dev.allot.exec.limit.Janitor;
@@ -24,6 +27,7 @@ import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.mount.CellFiles;
 import dev.allot.exec.mount.FilePlan;
@@ -34,6 +38,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -43,14 +48,33 @@ import org.jspecify.annotations.Nullable;
 public final class CellMaker implements AutoCloseable {
   private static final String CELLS_PREFIX = "allot-cells-";
   private static final String BLANK = "blank";
+
+  /** Whoever deletes this file in the cells' folder says that no next process will come. */
+  public static final String AWAITED = "awaited";
+
   private static final int USUAL_FILES = 65_536;
 
   /** One folder for all of the account's peers, so that each hides its neighbours' cells too. */
   private static final Path LANDLOCK_CELLS = Path.of(HiddenPaths.REGISTRY + "-cells");
 
-  /** What a host offers. */
+  /**
+   * What a host offers.
+   *
+   * @param keepsRuns whether runs may outlive the peer, if they have namespaces
+   */
   public record Means(
-      Isolation isolation, CpuPriority priority, Cgroups parents, LeaseTimer lease) {}
+      Isolation isolation,
+      CpuPriority priority,
+      Cgroups parents,
+      LeaseTimer lease,
+      boolean keepsRuns,
+      @Nullable Inherited inherited) {}
+
+  /**
+   * An earlier launcher's folder and groups, which are frozen. New cells join the kept ones there,
+   * as weights and the limit of all tasks count only among siblings.
+   */
+  public record Inherited(Path cells, Cgroups groups, Vigil vigil, List<Cell.Saved> kept) {}
 
   private final Isolation isolation;
   private final FilePlans plans;
@@ -66,6 +90,7 @@ public final class CellMaker implements AutoCloseable {
   private final long marginBytes;
   private final int slots;
   private final Janitor janitor;
+  private final @Nullable Vigil vigil;
   private final Zygote zygote;
   private final NameKeeper names;
   private final long allProcesses;
@@ -96,10 +121,21 @@ public final class CellMaker implements AutoCloseable {
     coresPerSlot = Capacity.coresPerSlot(slots);
     // Earlier releases left it there, where it kept the owner from copying the folder.
     Files.deleteIfExists(folder.resolve(BLANK));
-    cells = Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
-    blank = Folders.replace(cells.resolve(BLANK), "", "---------");
+    Inherited inherited = means.inherited();
+    cells =
+        inherited != null
+            ? inherited.cells()
+            : Folders.create(createCellsFolder(folder, isolation), CellFiles.MODE);
+    // Kept cells have it mounted, and nothing can be mounted over a file that was deleted.
+    blank =
+        inherited != null
+            ? cells.resolve(BLANK)
+            : Folders.replace(cells.resolve(BLANK), "", "---------");
     String groupPrefix = groupPrefix(folder);
-    groups = means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
+    groups =
+        inherited != null
+            ? inherited.groups()
+            : means.parents().roots(groupPrefix + UUID.randomUUID(), config.pool());
     memoryBytes = memoryMb << 20;
     marginBytes = (lastResortMb - memoryMb) << 20;
     leftovers =
@@ -109,15 +145,27 @@ public final class CellMaker implements AutoCloseable {
             (memoryMb << 20) / Math.max(1, config.slots()),
             folder.resolve("left-in-memory"));
     janitor = new Janitor(cells, groups.folders());
+    boolean keeps = means.keepsRuns() && isolation == Isolation.NAMESPACES;
+    vigil = !keeps ? null : inherited != null ? inherited.vigil() : Vigil.create();
     try {
       groups.createAsRoots(slots);
-      Janitor.removeAbandoned(groups.siblings(groupPrefix));
+      removeAllBut(inherited == null ? List.of() : inherited.kept(), groupPrefix);
       review();
       groups.limitProcesses(Capacity.lastResortProcesses(hostProcesses, slots));
+      Path awaited = Files.write(cells.resolve(AWAITED), new byte[0]);
       zygote =
-          Zygote.start(new JanitorWatch(means.lease(), groups.freezerOfAll(), janitor.command()));
+          Zygote.start(
+              new JanitorWatch(
+                  means.lease(),
+                  groups.freezerOfAll(),
+                  vigil,
+                  groups.homeOfLauncher(),
+                  awaited,
+                  janitor.command()));
     } catch (IOException e) {
-      janitor.clean(List::of);
+      try (vigil) {
+        janitor.clean(List::of);
+      }
       throw e;
     }
     cellsKept = Folders.keep(cells);
@@ -127,8 +175,68 @@ public final class CellMaker implements AutoCloseable {
     }
     try {
       zygote.run(inheritanceOfEveryCell());
+      if (inherited != null) {
+        groups.thaw();
+      }
     } catch (IOException e) {
       close();
+      throw e;
+    }
+  }
+
+  /** Freezes each kept cell by itself, and removes all others that earlier launchers left. */
+  private void removeAllBut(List<Cell.Saved> kept, String groupPrefix) throws IOException {
+    List<Path> abandoned = new ArrayList<>(groups.siblings(groupPrefix));
+    abandoned.addAll(groups.children());
+    List<Path> folders = new ArrayList<>(Folders.list(cells));
+    for (Cell.Saved cell : kept) {
+      var _ = new CellGroups(groups.cell(cell.name()), weights).setFrozen(true);
+      abandoned.removeAll(groups.cell(cell.name()).folders());
+      folders.remove(Path.of(cell.folder()));
+    }
+    Janitor.removeAbandoned(abandoned);
+    for (Path folder : folders) {
+      if (Files.isDirectory(folder) && !folder.endsWith(EtcMirror.ETC.getFileName())) {
+        Folders.wipe(folder);
+      }
+    }
+  }
+
+  public static boolean isCellsFolder(Path entry) {
+    return entry.getFileName().toString().startsWith(CELLS_PREFIX);
+  }
+
+  /** Null if its cells end with this process. */
+  public @Nullable Vigil vigil() {
+    return vigil;
+  }
+
+  public Cgroups groups() {
+    return groups;
+  }
+
+  /** Its plan is empty, so every secret is covered again, as one may have been replaced. */
+  public Cell reattach(
+      Cell.Saved saved, Descriptor connection, Descriptor ofOutput, Descriptor ofErrors)
+      throws IOException {
+    Path image = saved.image() == null ? null : Path.of(saved.image());
+    var files = new CellFiles(Path.of(saved.folder()), Path.of(saved.inside()), image);
+    Cell cell =
+        new Cell(
+            saved.name(),
+            Proxy.at(connection).succeededBy(saved.firstPid()),
+            zygote,
+            isolation,
+            FilePlan.NONE,
+            files,
+            groups.cell(saved.name()),
+            weights,
+            new Namespaces(FilePlan.NONE, files, blank, names));
+    try {
+      cell.reattach(saved, ofOutput, ofErrors);
+      return cell;
+    } catch (IOException e) {
+      destroy(cell);
       throw e;
     }
   }
@@ -248,7 +356,9 @@ public final class CellMaker implements AutoCloseable {
           case LANDLOCK -> landlock(plan, onHost);
           case NONE -> Confinement.NONE;
         };
-    Cell cell = new Cell(zygote, isolation, plan, files, groups.cell(name), weights, confinement);
+    Cell cell =
+        new Cell(
+            name, null, zygote, isolation, plan, files, groups.cell(name), weights, confinement);
     try {
       cell.setUp();
       return cell;
@@ -295,7 +405,8 @@ public final class CellMaker implements AutoCloseable {
   @Override
   public void close() {
     try (names;
-        cellsKept) {
+        cellsKept;
+        vigil) {
       zygote.stopForking();
       janitor.clean(zygote::offspring);
     } catch (IOException e) {

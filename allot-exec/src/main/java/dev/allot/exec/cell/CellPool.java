@@ -113,6 +113,21 @@ public final class CellPool implements AutoCloseable {
     }
   }
 
+  /** As {@link #take}, for a cell whose task an earlier process started. */
+  public Cell takeOver(Cell cell, Tenant tenant) throws IOException {
+    long memoryBytes = cell.groups().limits().memoryBytes();
+    var exposure = new Exposure(cellMaker.isolation());
+    try {
+      cell.hideMore(cellMaker.currentPlan(tenant.viewer()), exposure);
+    } catch (IOException | RuntimeException e) {
+      exposure.close();
+      throw e;
+    }
+    busy.put(cell, new Busy(tenant, exposure, memoryBytes));
+    warm.claim(memoryBytes);
+    return cell;
+  }
+
   private Cell find(
       Tenant tenant, CellGroups.Limits limits, ForkServer.@Nullable Kind kind, Waiter waiter)
       throws IOException {

@@ -4,6 +4,7 @@ import dev.allot.api.TaskSignal;
 import dev.allot.exec.host.Counters;
 import dev.allot.exec.host.ProcessTree;
 import dev.allot.exec.limit.CellGroups;
+import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.limit.KillOrder;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
@@ -62,6 +63,19 @@ public final class CellProcesses {
 
   KillOrder killOrder() {
     return killOrder;
+  }
+
+  /** For a frozen cell of an earlier process, whose entered commands have lost their clients. */
+  void takeOver() {
+    Janitor.killAll(
+        () -> {
+          List<Long> all = groups.members();
+          Set<Long> own = Set.copyOf(list());
+          return all.stream().filter(pid -> !own.contains(pid)).toList();
+        },
+        () -> true);
+    killOrder = KillOrder.PAST_CEILING;
+    setKillOrder(KillOrder.USUAL);
   }
 
   /** Its children count as the task's from now on. Any thread may call this and the next. */

@@ -206,12 +206,16 @@ public final class Command {
 
   void addFileCalls(CallList list, CallList.Label failed) {
     addFolderCall(list, failed);
-    if (process.stdout() != null || process.stderr() != null) {
+    if (hasOutputFiles()) {
       var outputs = new OutputFiles(launch, list, neededOr(failed));
       outputs.addCalls(folder);
       fences.addAll(outputs.fences);
       relays = outputs.relays;
     }
+  }
+
+  boolean hasOutputFiles() {
+    return process.stdout() != null || process.stderr() != null;
   }
 
   /** Null unless it has output files. */

@@ -131,9 +131,8 @@ public final class ForkServer {
     pidInCell = pid;
   }
 
-  /** Its tasks are not the first process's children, so only their cgroup has their CPU time. */
-  public long cpuMicros() throws IOException {
-    return groups.cpuMicros();
+  CellGroups groups() {
+    return groups;
   }
 
   /** Leaves the next task for it to find when it is thawed. */

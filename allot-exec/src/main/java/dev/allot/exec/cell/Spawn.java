@@ -1,10 +1,13 @@
 package dev.allot.exec.cell;
 
 import static dev.allot.exec.linux.Linux.CLOCK_MONOTONIC;
+import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.Since;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.CellDescriptors;
 import dev.allot.exec.host.TaskUser;
+import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
@@ -15,6 +18,7 @@ import dev.allot.exec.output.SpillFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,10 +75,16 @@ public final class Spawn {
   /** Two numbers of 32 bits: the exit code, and the largest process's size in KiB. */
   private final int serversReport = list.output(Long.BYTES);
 
-  private final CallList.@Nullable Call readReport;
-  private final CallList.Call reaped;
+  /** Null unless it has a server. Its tasks are not the first process's children. */
+  private final @Nullable CellGroups serversGroups;
 
-  private final CallList.Call anyLeft;
+  private final long serverPid;
+
+  // The places of calls' results. The first is 0 unless it has a server.
+  private final int readReport;
+  private final int reapedPid;
+  private final int anyLeft;
+
   private final CallList.@Nullable Call gaveUp;
 
   private @Nullable LaunchGate gate;
@@ -124,7 +134,8 @@ public final class Spawn {
       throws CannotRun {
     this.command = command;
     this.server = server;
-    long serverPid = server == null ? 0 : server.pidInCell();
+    serversGroups = server == null ? null : server.groups();
+    serverPid = server == null ? 0 : server.pidInCell();
     resumes = serverPid != 0;
     CallList.Label reported = new CallList.Label();
     CallList.Label child = new CallList.Label();
@@ -161,9 +172,10 @@ public final class Spawn {
         list.words(0, SPILL_PERIOD_NANOS),
         Linux.SIGSET_BYTES);
     list.mark(waiting);
-    reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
+    CallList.Call reaped = list.call(Syscall.WAIT4, -1, status, ANY_CHILD | WNOHANG, usage);
+    reapedPid = reaped.result();
     reaped.comparedWith(resumes ? list.words(serverPid) : mainPid).ifEqual(report);
-    readReport = server == null ? null : ForkServer.readReport(list, serversReport, reported);
+    readReport = server == null ? 0 : ForkServer.readReport(list, serversReport, reported).result();
     peekAtChildren().ifLess(report);
     ifSet(reapedAt, launchTold);
     ifSet(launchedAt, report).ifEqual(pause);
@@ -182,7 +194,7 @@ public final class Spawn {
     list.call(Syscall.CLOCK_GETTIME, CLOCK_MONOTONIC, reapedAt);
     list.call(Syscall.GETRUSAGE, RUSAGE_CHILDREN, total);
 
-    anyLeft = peekAtChildren().ifLess(empty);
+    anyLeft = peekAtChildren().ifLess(empty).result();
     list.reply().then(waiting);
     list.mark(reported);
     if (server != null) {
@@ -200,6 +212,77 @@ public final class Spawn {
     gaveUp = resumes ? null : addChild(confine, gated);
     if (!list.fits()) {
       throw new CannotRun("its arguments and environment are too long");
+    }
+  }
+
+  /**
+   * What a later process needs to read the replies of a task that has been launched.
+   *
+   * @param places those that are the same in each list, as a check
+   */
+  @Since(7)
+  public record Saved(
+      List<Integer> places,
+      int readReport,
+      int reapedPid,
+      int anyLeft,
+      int replyBytes,
+      long mainPid,
+      long serverPid,
+      long earlierCpuMicros,
+      List<Long> relayPids,
+      long launchedAtNanos) {}
+
+  public Saved saved() {
+    return new Saved(
+        places(),
+        readReport,
+        reapedPid,
+        anyLeft,
+        list.replyBytes(),
+        mainPidInCell,
+        serverPid,
+        earlierCpuMicros,
+        relayPidsInCell,
+        requireNonNull(launch).atNanos());
+  }
+
+  private List<Integer> places() {
+    return List.of(
+        mainPid,
+        status,
+        usage,
+        totalBefore,
+        total,
+        probedAt,
+        launchedAt,
+        reapedAt,
+        spilledAt,
+        fullSince,
+        serversReport);
+  }
+
+  /** Goes on reading the replies to a list that an earlier process sent, after those given. */
+  Spawn(Command command, Saved saved, CellGroups groups, List<byte[]> replies) throws IOException {
+    if (!saved.places().equals(places())) {
+      throw new IOException("its cell replies in another format");
+    }
+    this.command = command;
+    server = null;
+    readReport = saved.readReport();
+    serversGroups = readReport == 0 ? null : groups;
+    serverPid = saved.serverPid();
+    resumes = serverPid != 0;
+    gaveUp = null;
+    reapedPid = saved.reapedPid();
+    anyLeft = saved.anyLeft();
+    var _ = list.output(saved.replyBytes() - list.replyBytes());
+    mainPidInCell = saved.mainPid();
+    earlierCpuMicros = saved.earlierCpuMicros();
+    laterRelays = saved.relayPids();
+    launch = new Launch(saved.launchedAtNanos(), 0);
+    for (byte[] reply : replies) {
+      take(list.parse(reply));
     }
   }
 
@@ -315,7 +398,7 @@ public final class Spawn {
   public void start(Proxy first, Descriptor stdin, Descriptor stdout, Descriptor stderr)
       throws IOException {
     if (server != null) {
-      earlierCpuMicros = server.cpuMicros();
+      earlierCpuMicros = server.groups().cpuMicros();
       if (resumes) {
         server.send(command.requestToServer(), List.of(stdin, stdout, stderr));
       }
@@ -326,19 +409,39 @@ public final class Spawn {
   /** Takes one reply. Returns false if the first process has ended instead. */
   public boolean receive(Proxy first) throws IOException {
     CallList.Reply reply = first.receive(list);
+    if (reply != null) {
+      take(reply);
+    }
+    return reply != null;
+  }
+
+  /**
+   * The same, but one that tells of an end goes to {@code save} before it leaves the connection.
+   */
+  public boolean receive(Proxy first, BiConsumer<byte[], Boolean> save) throws IOException {
+    byte[] reply = first.peek(list);
     if (reply == null) {
       return false;
     }
+    boolean mainHadEnded = mainEnded;
+    take(list.parse(reply));
+    if (cellEmpty || mainEnded != mainHadEnded) {
+      save.accept(reply, cellEmpty);
+    }
+    return first.receive(list) != null;
+  }
+
+  private void take(CallList.Reply reply) throws IOException {
     if (gate != null) {
       gate.take(reply);
     }
     peerFault = reply.failure();
-    boolean reported = readReport != null && reply.of(readReport) > 0;
-    cellEmpty = peerFault != null || reported || reply.of(anyLeft) < 0;
+    boolean reported = readReport != 0 && reply.at(readReport) > 0;
+    cellEmpty = peerFault != null || reported || reply.at(anyLeft) < 0;
     if (peerFault != null) {
-      return true;
+      return;
     }
-    mainPidInCell = server != null && resumes ? server.pidInCell() : reply.at(mainPid);
+    mainPidInCell = resumes ? serverPid : reply.at(mainPid);
     OutputRelays relays = command.relays();
     relayPidsInCell = relays == null ? List.of() : relays.pidsIn(reply);
     pipeFull = !reported && reply.at(fullSince) != 0;
@@ -348,25 +451,27 @@ public final class Spawn {
     launch = new Launch(sinceNanos, Math.max(0, nanos(reply, reapedAt) - sinceNanos));
     probedAfterNanos = Math.max(0, nanos(reply, probedAt) - sinceNanos);
     cpuMicros =
-        server == null
+        serversGroups == null
             ? cpuMicros(reply, total) - cpuMicros(reply, totalBefore)
-            : server.cpuMicros() - earlierCpuMicros;
-    if (server != null && reported) {
-      server.hasServed(mainPidInCell);
+            : serversGroups.cpuMicros() - earlierCpuMicros;
+    if (reported) {
+      if (server != null) {
+        server.hasServed(mainPidInCell);
+      }
       takeReport(reply.at(serversReport), launch.ageNanos());
-      return true;
+      return;
     }
     int signal = (int) reply.at(status) & 0x7f;
     // A task can make its parent its tracer, and then its stops are reported too.
-    if (reply.of(reaped) == 0 || signal == STOPPED) {
-      return true;
+    if (reply.at(reapedPid) == 0 || signal == STOPPED) {
+      return;
     }
     // A server's figure includes its earlier tasks.
-    if (!resumes || reply.of(reaped) != mainPidInCell) {
+    if (!resumes || reply.at(reapedPid) != mainPidInCell) {
       largestProcessKb = Math.max(largestProcessKb, reply.at(usage + 4 * Long.BYTES));
     }
     wholeLifeNanos = launch.ageNanos();
-    if (!mainEnded && reply.of(reaped) == mainPidInCell) {
+    if (!mainEnded && reply.at(reapedPid) == mainPidInCell) {
       mainEnded = true;
       lifeNanos = wholeLifeNanos;
       mainSignal = signal;
@@ -375,7 +480,6 @@ public final class Spawn {
     } else if (signal == Linux.SIGKILL) {
       othersKilled++;
     }
-    return true;
   }
 
   private void takeReport(long report, long ageNanos) {
@@ -388,6 +492,10 @@ public final class Spawn {
       code = (int) report & 0xff;
       largestProcessKb = Math.max(largestProcessKb, report >>> Integer.SIZE);
     }
+  }
+
+  public boolean hasServer() {
+    return readReport != 0;
   }
 
   /** Whether a fork server has reported the task's end, and is frozen. */
@@ -467,7 +575,7 @@ public final class Spawn {
 
   /** Why an output file lacks some of what the task wrote, or null. */
   public @Nullable String outputFailure(RunOutput output) {
-    return command.relays() == null ? null : OutputRelays.failureIn(command.idleOf(output));
+    return command.hasOutputFiles() ? OutputRelays.failureIn(command.idleOf(output)) : null;
   }
 
   public boolean mainEnded() {

@@ -40,6 +40,7 @@ public final class Entrance {
   private record Admitted(ExecRequest request, long atNanos) {}
 
   private final int most;
+
   private final Map<String, Admitted> tickets = new HashMap<>();
   private final Set<EnteredCommand> entered = new HashSet<>();
   private @Nullable Place place;
@@ -97,6 +98,7 @@ public final class Entrance {
   }
 
   private EnteredCommand start(EnteredCommand command, Executor threads) {
+
     entered.add(command);
     threads.execute(command::run);
     return command;
@@ -130,7 +132,7 @@ public final class Entrance {
     entered.remove(command);
   }
 
-  synchronized void addCpu(long micros) {
+  public synchronized void addCpu(long micros) {
     cpuMicros += micros;
   }
 
@@ -155,6 +157,10 @@ public final class Entrance {
           Uninterruptibles.awaitUninterruptibly(
               command.gone, untilNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
+  }
+
+  public synchronized boolean inUse() {
+    return !entered.isEmpty();
   }
 
   /** Whether the cell has had a process that its first one knows nothing of. */

@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The process that cells are forked from. It ends with the peer, however that comes, and the kernel
  * then kills the cells. Its parent holds their lease meanwhile, inherits whatever is left, and
- * becomes the {@code Janitor}.
+ * becomes the {@code Janitor}. Under a {@link Vigil}, all three wait while any run is held.
  */
 public final class Zygote implements AutoCloseable {
   private static final int SIGNALS = 64;
   private static final long SIG_IGN = 1;
-  private static final int WAIT_FOR_CLONES = 0x40000000;
+  static final int WAIT_FOR_CLONES = 0x40000000;
 
   /** A bit for each signal by which a machine's end begins. */
   private static final long ENDINGS =
@@ -54,7 +54,7 @@ public final class Zygote implements AutoCloseable {
   /** Starts one to see what the host allows. It has no lease, and nothing cleans up after it. */
   public static Zygote startTrial() throws IOException {
     try (LeaseTimer endless = new LeaseTimer(false)) {
-      return start(new JanitorWatch(endless, null, List.of()));
+      return start(new JanitorWatch(endless, null, null, null, Path.of("/"), List.of()));
     }
   }
 
@@ -68,7 +68,7 @@ public final class Zygote implements AutoCloseable {
     try {
       CallList list = new CallList();
       leavePeer(list, first.pid());
-      Descriptor lease = janitor.addTakeLease(list);
+      Descriptor[] lease = janitor.addTakeLease(list);
       CallList.Label parent = new CallList.Label();
       CallList.Call fork = list.call(Syscall.CLONE, END_SIGNAL).require("fork").ifGreater(parent);
       janitor.addDropLease(list);
@@ -120,7 +120,7 @@ public final class Zygote implements AutoCloseable {
 
   private static void becomeJanitor(CallList list, CallList.Call fork, JanitorWatch janitor) {
     list.call(Syscall.CLOSE, CallList.CONNECTION);
-    janitor.addHoldLease(list);
+    janitor.addHoldLease(list, fork);
     list.call(Syscall.KILL, 0, Linux.SIGKILL).argumentFrom(0, fork.result());
     list.call(Syscall.WAIT4, 0, 0, WAIT_FOR_CLONES).argumentFrom(0, fork.result());
     // Each further thread of the peer that ends sends it again.
@@ -133,6 +133,11 @@ public final class Zygote implements AutoCloseable {
       throw new IOException("it is stopping");
     }
     return proxy.fork(cloneFlags);
+  }
+
+  /** The zygote lasts while this is open anywhere. */
+  public Descriptor connection() {
+    return proxy.connection();
   }
 
   public synchronized void stopForking() {

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -57,7 +57,7 @@ final class ImageCache implements AutoCloseable {
     final Lock pulling = new ReentrantLock();
     volatile @Nullable UnpackedImage image;
     @Nullable Path folder;
-    long bytes;
+    volatile long bytes;
     int users;
 
     /** Another pull took space while its own did. */
@@ -86,12 +86,39 @@ final class ImageCache implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("allot-image-", 1).factory());
 
-  /** Nothing in the folder was synced, so what an earlier start left is deleted. */
-  ImageCache(Path folder, long limitBytes, Log log) throws IOException {
+  /**
+   * Nothing in the folder was synced, so what an earlier start left is deleted.
+   *
+   * @param spared the roots that tasks still run in, each of which must then be {@link #resume}d
+   */
+  ImageCache(Path folder, long limitBytes, List<Path> spared, Log log) throws IOException {
     this.folder = folder;
     this.limitBytes = limitBytes;
     this.log = log;
-    Folders.list(folder).forEach(left -> threads.execute(() -> delete(left)));
+    Folders.list(folder).stream()
+        .filter(left -> spared.stream().noneMatch(root -> root.startsWith(left)))
+        .forEach(left -> threads.execute(() -> delete(left)));
+  }
+
+  /** No other task can find it, as no login has shown that it may, so it goes with its last. */
+  synchronized ImageLease resume(UnpackedImage image, long bytes) {
+    String key = image.root().toString();
+    Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
+    Path own = folder.resolve(folder.relativize(image.root()).getName(0));
+    entry.image = image;
+    entry.bytes = bytes;
+    entry.users++;
+    return new ImageLease(
+        CompletableFuture.completedFuture(image),
+        () -> bytes,
+        () -> releaseResumed(key, entry, own));
+  }
+
+  private synchronized void releaseResumed(String key, Entry entry, Path own) {
+    if (--entry.users == 0 && !threads.isShutdown()) {
+      entries.remove(key);
+      threads.execute(() -> delete(own));
+    }
   }
 
   synchronized ImageLease take(String content, String lane, String login, Source source) {
@@ -107,7 +134,7 @@ final class ImageCache implements AutoCloseable {
         entry.byLogin.computeIfAbsent(
             login, _ -> threads.submit(() -> obtain(entry, lane, source)));
     entry.users++;
-    return new ImageLease(image, () -> release(entry));
+    return new ImageLease(image, () -> entry.bytes, () -> release(entry));
   }
 
   private UnpackedImage obtain(Entry entry, String lane, Source source)
@@ -230,7 +257,7 @@ final class ImageCache implements AutoCloseable {
   private void makeRoom() {
     if (!shrinkTo(limitBytes)) {
       Map<String, Long> held = bytesByLane();
-      long most = Collections.max(held.values());
+      long most = held.values().stream().max(Long::compare).orElse(0L);
       held.forEach((lane, bytes) -> overdrafts.addAndGet(lane, bytes == most ? 1 : 0));
     }
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds an image on this peer until it is closed. */
@@ -17,8 +18,10 @@ public final class ImageLease implements AutoCloseable {
 
   private final Future<UnpackedImage> image;
   private final Runnable release;
+  private final LongSupplier bytes;
 
-  ImageLease(Future<UnpackedImage> image, Runnable release) {
+  ImageLease(Future<UnpackedImage> image, LongSupplier bytes, Runnable release) {
+    this.bytes = bytes;
     this.image = image;
     this.release = release;
   }
@@ -39,6 +42,11 @@ public final class ImageLease implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** What it takes of the cache. */
+  public long bytes() {
+    return bytes.getAsLong();
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.allot.spec.ImageName;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +45,13 @@ public final class PeerImages implements AutoCloseable {
   private final Log log;
   private volatile boolean hostSuits;
 
-  public PeerImages(Config config, Path folder, Log log) throws IOException {
+  /** {@code spared} are the roots of the tasks that have outlived the last process. */
+  public PeerImages(Config config, Path folder, List<Path> spared, Log log) throws IOException {
     this.log = log;
     registries = config.registries();
     Path real = Folders.create(folder, "rwx------").toRealPath();
     long usual = real.toFile().getUsableSpace() / CACHE_PARTS;
-    cache = new ImageCache(real, requireNonNullElse(config.cacheBytes(), usual), log);
+    cache = new ImageCache(real, requireNonNullElse(config.cacheBytes(), usual), spared, log);
     review();
   }
 
@@ -61,6 +63,10 @@ public final class PeerImages implements AutoCloseable {
   public void review() {
     hostSuits = ImageTool.missing().isEmpty() && ImageRoot.kernelSuits();
     cache.review();
+  }
+
+  public ImageLease resume(UnpackedImage image, long bytes) {
+    return cache.resume(image, bytes);
   }
 
   /** Returns at once. The task's image is then on its way to this peer. */

@@ -23,6 +23,9 @@ public interface Confinement {
   /** Comes before each launch. */
   default void prepare(Proxy first, TaskUser user) throws IOException {}
 
+  /** Comes in place of both, for a task that an earlier process started. */
+  default void reattach(long firstPid, TaskUser user) {}
+
   /** Adds the calls that the cell's first process makes for each task. */
   default void beforeFork(CallList list) {}
 

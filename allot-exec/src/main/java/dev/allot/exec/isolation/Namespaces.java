@@ -9,6 +9,7 @@ import dev.allot.exec.host.Stamp;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.host.Zygote;
 import dev.allot.exec.linux.CallList;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
@@ -153,6 +154,19 @@ public final class Namespaces implements Confinement {
       pids = new PidRange(prepareForFirstTask(first, user));
     }
     firstPid = pids.take();
+  }
+
+  @Override
+  public void reattach(long pid, TaskUser user) {
+    if (user.role() == TaskUser.Role.LANE) {
+      // The host's lists may have changed while no peer watched them.
+      names.add(files, pid, user.account(), -1);
+    }
+  }
+
+  /** It has the lock on the running task's pids. */
+  public Descriptor pidRange() {
+    return requireNonNull(pids).locks();
   }
 
   /** Returns the namespace's limit on pids. */

@@ -88,6 +88,10 @@ public final class PidRange implements AutoCloseable {
     return hostPids;
   }
 
+  Descriptor locks() {
+    return locks;
+  }
+
   public void release() {
     locks.unlockBytes();
   }

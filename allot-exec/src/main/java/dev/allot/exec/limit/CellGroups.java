@@ -84,13 +84,40 @@ public final class CellGroups {
       Files.createDirectory(group.folder());
     }
     openWaysIn(list);
+    if (hasBrake()) {
+      requireNonNull(groups.memory()).write("memory.oom.group", "1");
+    }
+    openFiles();
+  }
+
+  /** For groups that an earlier process made, and gave these limits. */
+  public void reopen(Limits limits) throws IOException {
+    openFiles();
+    memoryLimitBytes = limits.memoryBytes();
+    processLimit = limits.processes();
+    // The task has outlived any earlier kill, which was therefore at its own limit.
+    ownShortageCount = ranOutOfMemory() ? 1 : 0;
+    // Neither is known, so both are written again.
+    idle = true;
+    brakeBytes = 0;
+    brakeAt(Long.MAX_VALUE);
+  }
+
+  /** By the freezer's account. */
+  public List<Long> members() {
+    return Janitor.members(requireNonNull(groups.freezer()).folder()).toList();
+  }
+
+  public Limits limits() {
+    return new Limits(memoryLimitBytes, processLimit);
+  }
+
+  private void openFiles() throws IOException {
     Cgroup memory = groups.memory();
     if (memory != null) {
       memoryEvents = open(memory, memory.unified() ? "memory.events" : "memory.oom_control");
       memoryStatistics = open(memory, "memory.stat");
-      if (memory.unified()) {
-        memory.write("memory.oom.group", "1");
-      } else {
+      if (!memory.unified()) {
         kernelMemory = memory.has(Cgroup.KERNEL_USAGE) ? open(memory, Cgroup.KERNEL_USAGE) : null;
         // In this order, a shortage in between is not taken for the task's own.
         widerShortages = countShortages(memory.parent());

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public record Cgroups(
     @Nullable Cgroup oldFreezer) {
   public static final Cgroups NONE = new Cgroups(null, null, null, null, null);
   private static final String PEER_LEAF = "allot-peer";
+  private static final String TASKS_UNIT = "-tasks.service";
   private static final String SUBTREE = "cgroup.subtree_control";
 
   /** An eighth of a plain thread's. With less, Linux no longer spreads the tasks over the cores. */
@@ -75,13 +77,71 @@ public record Cgroups(
       throw new IOException("version 2 needs the clone3 of Linux 5.7");
     }
     boolean movedDown = current.unified() && current.folder().endsWith(PEER_LEAF);
-    return movedDown ? current.parent() : current;
+    Cgroup own = movedDown ? current.parent() : current;
+    Path beside = Path.of(own.folder().toString().replaceFirst("\\.service$", TASKS_UNIT));
+    return own.unified() && Files.exists(beside) ? new Cgroup(beside, true) : own;
+  }
+
+  /**
+   * Whether they lie in a unit of systemd beside the peer's. It can start no process in a unit
+   * whose groups have controllers, so only there can tasks wait for the peer's next one.
+   */
+  public boolean haveUnitOfTheirOwn() {
+    return freezer != null && isTasksUnit(freezer);
+  }
+
+  private static boolean isTasksUnit(Cgroup group) {
+    return group.folder().toString().endsWith(TASKS_UNIT);
+  }
+
+  /**
+   * For roots in another unit than the peer, the list of processes that their launcher must join.
+   * That unit then lasts while they are in use, and its end leaves nothing.
+   */
+  public @Nullable Path homeOfLauncher() throws IOException {
+    if (freezer == null
+        || Cgroup.ofPeer(Cgroup.UNIFIED).folder().startsWith(freezer.parent().folder())) {
+      return null;
+    }
+    return freezer.parent().createChild(PEER_LEAF).folder().resolve("cgroup.procs");
   }
 
   /** Names the groups that hold all of a peer's cells, below these. */
   public Cgroups roots(String name, Path pool) throws IOException {
     Cgroup cpuParent = cpu == null || cpu.unified() ? cpu : SharedCores.below(cpu, pool);
     return child(name, child(cpuParent, name));
+  }
+
+  /** For {@link #parse}. */
+  public List<String> words() {
+    return Stream.of(memory, pids, cpu, freezer, oldFreezer)
+        .map(group -> group == null ? "" : (group.unified() ? "2" : "1") + group.folder())
+        .toList();
+  }
+
+  public static Cgroups parse(List<String> words) {
+    IntFunction<@Nullable Cgroup> at =
+        index -> {
+          String word = words.get(index);
+          return word.isEmpty()
+              ? null
+              : new Cgroup(Path.of(word.substring(1)), word.startsWith("2"));
+        };
+    return new Cgroups(at.apply(0), at.apply(1), at.apply(2), at.apply(3), at.apply(4));
+  }
+
+  /** The groups directly below these. */
+  public List<Path> children() throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path folder : folders()) {
+      Folders.list(folder).stream().filter(Files::isDirectory).forEach(found::add);
+    }
+    return found;
+  }
+
+  /** Only for roots whose last janitor has frozen them, and will never do so again. */
+  public void thaw() throws IOException {
+    requireNonNull(freezer).write("cgroup.freeze", "0");
   }
 
   /** Names a cell's groups, of these roots. */
@@ -157,10 +217,12 @@ public record Cgroups(
     boolean isRootOfAll = !own.has("cgroup.type");
     if (!isRootOfAll && !members.isEmpty()) {
       String peerPid = Long.toString(ProcessHandle.current().pid());
-      if (!members.equals(List.of(peerPid))) {
+      if (!members.equals(List.of(peerPid)) && !isTasksUnit(own)) {
         throw new IOException("it shares " + own.folder() + " with other processes");
       }
-      own.createChild(PEER_LEAF).write("cgroup.procs", peerPid);
+      for (String pid : members) {
+        own.createChild(PEER_LEAF).write("cgroup.procs", pid);
+      }
     }
     own.write(SUBTREE, "+" + controller);
   }

@@ -87,7 +87,7 @@ public record Janitor(Path cells, List<Path> groups) {
     killAll(() -> groups.stream().flatMap(Janitor::members).toList(), () -> removeGroups(groups));
   }
 
-  private static Stream<Long> members(Path root) {
+  static Stream<Long> members(Path root) {
     List<String> pids = new ArrayList<>();
     try (Stream<Path> files = Files.walk(root)) {
       for (Path list : files.filter(file -> file.endsWith("cgroup.procs")).toList()) {

@@ -243,6 +243,14 @@ public final class CallList {
     call(Syscall.SENDMSG, CONNECTION, words(Descriptor.messageHeader(vector, control, size)));
   }
 
+  /** Sends on what {@link #receive} took. The socket is given by the address of its number. */
+  public void passReceived(int socket, int numbers, int count) {
+    int control = numbers - Descriptor.CONTROL_HEADER_BYTES;
+    long[] message =
+        Descriptor.messageHeader(words(words(0), 1), control, Descriptor.controlBytes(count));
+    call(Syscall.SENDMSG, 0, words(message)).argumentFrom(0, socket);
+  }
+
   /** Counts the bytes that wait in a socket, up to {@code most}, and leaves them there. */
   public Call peek(int socket, int most) {
     int vector = words(bytes(new byte[most]), most);
@@ -333,6 +341,10 @@ public final class CallList {
     return at;
   }
 
+  public Reply parse(byte[] reply) {
+    return new Reply(allocate(reply.length).put(reply));
+  }
+
   /** Whether a proxy has room for it. */
   public boolean fits() {
     return outputBytes <= ProxyImage.LIST_ROOM && bytesAboveEntry() <= ProxyImage.LIST_ROOM;
@@ -343,7 +355,7 @@ public final class CallList {
     return entry - outputBytes;
   }
 
-  int replyBytes() {
+  public int replyBytes() {
     return outputBytes;
   }
 

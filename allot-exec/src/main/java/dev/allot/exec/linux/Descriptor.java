@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** An open file, pipe or socket of the peer. None passes to a program that the peer starts. */
 public final class Descriptor implements AutoCloseable {
   private static final int MSG_CMSG_CLOEXEC = 0x40000000;
+  private static final int MSG_PEEK_AND_WAITALL = 0x102;
   static final int SOL_SOCKET = 1;
   static final int SCM_RIGHTS = 1;
   private static final int O_RDWR = 2;
+  private static final int SEEK_CUR = 1;
+  private static final int SPLICE_F_NONBLOCK = 2;
   private static final int F_SETFL = 4;
-  private static final int F_GETLK = 5;
   private static final int F_OFD_GETLK = 36;
-  private static final int F_OFD_SETLK = 37;
-  private static final short F_RDLCK = 0;
+  public static final int F_OFD_SETLK = 37;
+  public static final short F_RDLCK = 0;
   public static final short F_WRLCK = 1;
   public static final short F_UNLCK = 2;
   public static final int F_SETLK = 6;
@@ -118,6 +122,21 @@ public final class Descriptor implements AutoCloseable {
     }
   }
 
+  public static Descriptor connect(Path path) throws IOException {
+    int type = Linux.SOCK_STREAM | Linux.O_CLOEXEC;
+    Descriptor socket = of("socket", syscall(Syscall.SOCKET, Linux.AF_UNIX, type));
+    try (Descriptor folder = open(path.resolveSibling("."), Linux.O_PATH)) {
+      byte[] address = socketAddress(folder.number, String.valueOf(path.getFileName()));
+      check(
+          "connect",
+          syscall(Syscall.CONNECT, socket.number, Libc.inBuffer(address), address.length));
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
   /** It goes through the open folder, as an address holds only 108 bytes. */
   public static byte[] socketAddress(int folder, String name) {
     return ((char) Linux.AF_UNIX + "\0/proc/self/fd/" + folder + "/" + name).getBytes(UTF_8);
@@ -163,6 +182,10 @@ public final class Descriptor implements AutoCloseable {
     syscall(Syscall.TIMERFD_SETTIME, number, 0, Libc.bufferAddress());
   }
 
+  public static Descriptor inMemory(String name) throws IOException {
+    return of("memfd_create", createInMemory(name, 0));
+  }
+
   /** A file in memory that nobody can change. */
   public static Descriptor sealed(String name, byte[] content) throws IOException {
     return seal(createInMemory(name, 0), content);
@@ -183,7 +206,7 @@ public final class Descriptor implements AutoCloseable {
   private static Descriptor seal(long created, byte[] content) throws IOException {
     Descriptor file = new Descriptor(check("memfd_create", created));
     try {
-      file.write(Syscall.PWRITE64, ByteBuffer.wrap(content));
+      file.writeAt(0, ByteBuffer.wrap(content));
       check("seal", syscall(Syscall.FCNTL, file.number, F_ADD_SEALS, NO_CHANGE_EVER));
       return file;
     } catch (IOException e) {
@@ -254,6 +277,17 @@ public final class Descriptor implements AutoCloseable {
     return Libc.buffer().limit(count == -Linux.EAGAIN ? 0 : (int) check("read", count));
   }
 
+  /** Waits for that many bytes of a socket, and leaves them there. Null at the end. */
+  byte @Nullable [] peek(int count) {
+    if (syscall(Syscall.RECVFROM, number, Libc.bufferAddress(), count, MSG_PEEK_AND_WAITALL, 0, 0)
+        != count) {
+      return null;
+    }
+    byte[] bytes = new byte[count];
+    Libc.buffer().get(bytes);
+    return bytes;
+  }
+
   /** Waits for that many bytes. */
   public ByteBuffer readFully(int count) throws IOException {
     ByteBuffer all = CallList.allocate(count);
@@ -281,21 +315,68 @@ public final class Descriptor implements AutoCloseable {
     return Libc.buffer().limit((int) check("read", count));
   }
 
+  /** Fewer only at the file's end. */
+  public byte[] readAt(long offset, int count) throws IOException {
+    ByteBuffer all = ByteBuffer.allocate(count);
+    while (all.hasRemaining()) {
+      ByteBuffer piece = readAt(offset + all.position());
+      if (!piece.hasRemaining()) {
+        break;
+      }
+      all.put(piece.limit(Math.min(piece.limit(), all.remaining())));
+    }
+    return Arrays.copyOf(all.array(), all.position());
+  }
+
+  /** As {@link #read} of a pipe, but in the same step the bytes are put in the file too. */
+  public @Nullable ByteBuffer readThrough(Descriptor file, long offset) throws IOException {
+    Libc.buffer().putLong(offset);
+    long count =
+        syscall(
+            Syscall.SPLICE,
+            number,
+            0,
+            file.number,
+            Libc.bufferAddress(),
+            Libc.BUFFER_BYTES,
+            SPLICE_F_NONBLOCK);
+    if (count == -Linux.EAGAIN) {
+      return Libc.buffer().limit(0);
+    }
+    return check("splice", count) == 0 ? null : file.readAt(offset);
+  }
+
+  /** All copies of a descriptor have one position. */
+  public long position() throws IOException {
+    return check("lseek", syscall(Syscall.LSEEK, number, 0, SEEK_CUR));
+  }
+
+  public void setPosition(long offset) throws IOException {
+    check("lseek", syscall(Syscall.LSEEK, number, offset));
+  }
+
   public void truncate() throws IOException {
     check("ftruncate", syscall(Syscall.FTRUNCATE, number, 0));
   }
 
-  /** Tries to lock or unlock the file against other processes, also those that share it. */
+  /**
+   * Tries to lock or unlock the file against those that use {@link #F_SETLK}, also if they share
+   * it. The lock outlasts this process, while any copy of the descriptor does.
+   */
   public boolean setLocked(boolean locked) {
-    return syscall(Syscall.FCNTL, number, F_SETLK, locked ? WHOLE_LOCK : WHOLE_UNLOCK) == 0;
+    return syscall(Syscall.FCNTL, number, F_OFD_SETLK, locked ? WHOLE_LOCK : WHOLE_UNLOCK) == 0;
   }
 
   public boolean isLockedByAnotherProcess() {
-    return lockBytes(F_GETLK, F_WRLCK, 0, 0) == F_WRLCK;
+    return lockBytes(F_OFD_GETLK, F_WRLCK, 0, 0) == F_WRLCK;
   }
 
   public void write(ByteBuffer bytes) throws IOException {
-    write(Syscall.WRITE, bytes);
+    write(Syscall.WRITE, bytes, 0);
+  }
+
+  public void writeAt(long offset, ByteBuffer bytes) throws IOException {
+    write(Syscall.PWRITE64, bytes, offset);
   }
 
   /** Takes from the buffer what can be written with no wait. */
@@ -308,11 +389,11 @@ public final class Descriptor implements AutoCloseable {
     }
   }
 
-  private void write(Syscall call, ByteBuffer bytes) throws IOException {
+  private void write(Syscall call, ByteBuffer bytes, long offset) throws IOException {
     for (int at = 0; at < bytes.limit(); ) {
       int count = Math.min(bytes.limit() - at, Libc.BUFFER_BYTES);
       Libc.buffer().put(0, bytes, at, count);
-      at += (int) check("write", syscall(call, number, Libc.bufferAddress(), count, at));
+      at += (int) check("write", syscall(call, number, Libc.bufferAddress(), count, offset + at));
     }
   }
 
@@ -334,19 +415,29 @@ public final class Descriptor implements AutoCloseable {
 
   /** Waits for the one descriptor that a {@link CallList#pass} sends. */
   public Descriptor take() throws IOException {
+    return take(1).getFirst();
+  }
+
+  /** The same for at least one and up to so many. */
+  public List<Descriptor> take(int most) throws IOException {
     long start = Libc.bufferAddress();
-    ByteBuffer buffer = Libc.buffer().putLong(0).putLong(0).putLong(0).putLong(0);
+    ByteBuffer buffer = Libc.buffer();
+    buffer.put(new byte[(Math.ceilDiv(controlBytes(most), Long.BYTES) + 1) * Long.BYTES]);
     long vector = start + buffer.position();
     buffer.putLong(vector - Long.BYTES).putLong(1);
     long message = start + buffer.position();
-    for (long field : messageHeader(vector, start, controlBytes(1))) {
+    for (long field : messageHeader(vector, start, controlBytes(most))) {
       buffer.putLong(field);
     }
     check("recvmsg", syscall(Syscall.RECVMSG, number, message, MSG_CMSG_CLOEXEC));
-    if (buffer.getLong(0) != controlBytes(1) || buffer.getInt(12) != SCM_RIGHTS) {
+    if (buffer.getLong(0) < controlBytes(1) || buffer.getInt(12) != SCM_RIGHTS) {
       throw new IOException("no descriptor came");
     }
-    return new Descriptor(buffer.getInt(CONTROL_HEADER_BYTES));
+    List<Descriptor> taken = new ArrayList<>();
+    for (int at = CONTROL_HEADER_BYTES; at < buffer.getLong(0); at += Integer.BYTES) {
+      taken.add(new Descriptor(buffer.getInt(at)));
+    }
+    return taken;
   }
 
   static int controlBytes(int descriptors) {
@@ -388,6 +479,10 @@ public final class Descriptor implements AutoCloseable {
   /** A shared lock, so it takes nothing from others. */
   public void lockAllBytes() {
     var _ = lockBytes(F_OFD_SETLK, F_RDLCK, 0, 0);
+  }
+
+  public boolean lockByte(long offset, short type) {
+    return lockBytes(F_OFD_SETLK, type, offset, 1) == type;
   }
 
   /** Whether another descriptor has it. */

@@ -156,6 +156,11 @@ public final class Proxy implements AutoCloseable {
     return list.new Reply(reply);
   }
 
+  /** As {@link #receive}, but the reply stays to be received. See {@link CallList#parse}. */
+  public byte @Nullable [] peek(CallList list) {
+    return connection.peek(list.replyBytes());
+  }
+
   /** Between lists, it can have nothing else to say. */
   public boolean hasEnded() {
     try {

@@ -110,8 +110,17 @@ final class OutputArchive {
   /** Makes the lane's folder, and returns the path of a new file in it. */
   Path prepare(String lane, String name) throws IOException {
     load();
+    withdraw(folderOf(lane).resolve(name));
     Folders.create(folder, "rwx------");
     return Folders.create(folderOf(lane), "rwx------").resolve(name);
+  }
+
+  /** The file of a run that has outlived its peer must not expire as if that had ended. */
+  private synchronized void withdraw(Path file) {
+    Kept open = byName.get(file.getFileName().toString());
+    if (open != null && open.path().equals(file)) {
+      forget(open);
+    }
   }
 
   synchronized void add(String lane, String name, long size) {
@@ -173,14 +182,19 @@ final class OutputArchive {
     keptBytes += kept.bytes;
   }
 
-  private void dropOldest(Shelf shelf) {
-    Kept oldest = shelf.oldestFirst.removeFirst();
-    shelf.bytes -= oldest.bytes;
-    keptBytes -= oldest.bytes;
-    if (shelf.oldestFirst.isEmpty()) {
-      shelves.remove(shelf.folder);
+  private void forget(Kept kept) {
+    kept.shelf.oldestFirst.remove(kept);
+    kept.shelf.bytes -= kept.bytes;
+    keptBytes -= kept.bytes;
+    if (kept.shelf.oldestFirst.isEmpty()) {
+      shelves.remove(kept.shelf.folder);
     }
-    byName.remove(oldest.name);
+    byName.remove(kept.name);
+  }
+
+  private void dropOldest(Shelf shelf) {
+    Kept oldest = shelf.oldestFirst.getFirst();
+    forget(oldest);
     // What cannot be deleted now is found again at the next start.
     var _ = oldest.path().toFile().delete();
   }

@@ -54,7 +54,26 @@ public final class OutputFile implements Closeable {
   }
 
   static OutputFile open(Path path) throws IOException {
-    var opened = new OutputFile(new RandomAccessFile(path.toFile(), "r"), false);
+    return readHeader(new OutputFile(new RandomAccessFile(path.toFile(), "r"), false));
+  }
+
+  /** For appending to one that an earlier process left open, since the machine's start. */
+  static OutputFile reopen(Path path) throws IOException {
+    OutputFile opened = readHeader(create(path));
+    try {
+      opened.sumBlocks(opened.blockChecksums, opened.lastBlock);
+      return opened;
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  private static OutputFile readHeader(OutputFile opened) throws IOException {
     try {
       opened.checksum = opened.file.readInt();
       opened.state = opened.file.readInt();
@@ -130,7 +149,7 @@ public final class OutputFile implements Closeable {
     file.close();
   }
 
-  private void writeHeader() throws IOException {
+  void writeHeader() throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     file.getChannel().write(header.putInt(checksum).putInt(state).putLong(totalBytes).flip(), 0);
   }
@@ -149,6 +168,11 @@ public final class OutputFile implements Closeable {
 
   private int checksumOfBlocks() throws IOException {
     int[] found = new int[blockChecksums.length];
+    sumBlocks(found, new CRC32C());
+    return Arrays.hashCode(found);
+  }
+
+  private void sumBlocks(int[] found, CRC32C ofLast) throws IOException {
     byte[] block = new byte[BLOCK_BYTES];
     for (int index = 0; index < found.length; index++) {
       long at = HEADER_BYTES + (long) index * BLOCK_BYTES;
@@ -156,11 +180,10 @@ public final class OutputFile implements Closeable {
       int count = Math.clamp(bytes, 0, BLOCK_BYTES);
       file.seek(at);
       file.readFully(block, 0, count);
-      var crc = new CRC32C();
+      var crc = index == blockAt(totalBytes) ? ofLast : new CRC32C();
       crc.update(block, 0, count);
       found[index] = (int) crc.getValue();
     }
-    return Arrays.hashCode(found);
   }
 
   private static int blockAt(long offset) {

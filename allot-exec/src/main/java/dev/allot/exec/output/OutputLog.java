@@ -55,7 +55,7 @@ public final class OutputLog {
   private long servedUpTo;
   private long readerUntilMs;
   private boolean released;
-  private boolean diskFailed;
+  private volatile boolean diskFailed;
   private boolean ended;
 
   OutputLog(Place place, boolean followed, InstantSource clock, Executor callbacks, Log log) {
@@ -85,6 +85,42 @@ public final class OutputLog {
     output.position(output.limit());
     wake();
     return hasRoom();
+  }
+
+  /** Puts all of it in its file, however short, where a later process finds it. */
+  synchronized void keepOnDisk() {
+    moveToDisk();
+    try {
+      if (file != null && !diskFailed) {
+        file.writeHeader();
+      }
+    } catch (IOException e) {
+      failed(e);
+    }
+  }
+
+  /** Null if it has outgrown the memory. */
+  synchronized byte @Nullable [] whole() {
+    return isInMemory() ? tail.bytes() : null;
+  }
+
+  synchronized boolean isInMemory() {
+    return file == null && !diskFailed;
+  }
+
+  /** Goes on with that file. */
+  synchronized void reopen() throws IOException {
+    file = OutputFile.reopen(place.prepare());
+    long offset = Math.max(0, file.totalBytes() - Tail.MAX_BYTES);
+    tail.skip(offset);
+    for (Runner.Output piece; (piece = file.read(offset)) != null; offset = tail.totalBytes()) {
+      tail.append(ByteBuffer.wrap(piece.bytes()));
+    }
+  }
+
+  /** It takes no lock, which a slow disk could hold. */
+  boolean diskFailed() {
+    return diskFailed;
   }
 
   /** Runs the action once, on a thread of the store. */

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.linux.Descriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -25,7 +26,13 @@ public final class OutputPipe implements AutoCloseable {
   /** A shorter wait is the price of printing fast, and is the task's own time. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private final Descriptor.Pair ends = Descriptor.pipe();
+  /** The log has no file, so the file in transit has the whole stream. */
+  private static final long SHORT = 0;
+
+  private static final long LONG = 1;
+  private static final long SPILLING = 2;
+
+  private final Descriptor.Pair ends;
   private final OutputLog log;
   private final Runnable wake;
   private volatile boolean heldBack;
@@ -37,12 +44,90 @@ public final class OutputPipe implements AutoCloseable {
   private volatile boolean awaited;
   private volatile long movedAtNanos;
 
-  public OutputPipe(OutputLog log, SpillFile spill, Executor copier, Runnable wake)
+  private @Nullable Descriptor transit;
+  private long mark;
+
+  /**
+   * What a later process needs, to go on with no byte lost or repeated.
+   *
+   * @param transit has the last piece that left the pipe, at its offset in the stream. Its position
+   *     is {@link #SHORT}, {@link #LONG}, or {@link #SPILLING} plus the offset at which the spill
+   *     file begins.
+   */
+  public record Kept(Descriptor.Pair ends, Descriptor spill, Descriptor transit) {
+    public static final int DESCRIPTORS = 4;
+
+    public static Kept of(List<Descriptor> all) {
+      return new Kept(new Descriptor.Pair(all.get(0), all.get(1)), all.get(2), all.get(3));
+    }
+
+    /** Gives a new log all that has left the pipe. It uses the disk. */
+    public void restore(OutputLog log) throws IOException {
+      if (transit.position() != SHORT) {
+        log.reopen();
+      }
+      for (ByteBuffer piece; (piece = transit.readAt(log.totalBytes())).hasRemaining(); ) {
+        var _ = log.append(piece);
+      }
+    }
+  }
+
+  /** With {@code kept}, it goes on where an earlier process ended, which uses the disk. */
+  public OutputPipe(
+      OutputLog log, SpillFile spill, @Nullable Kept kept, Executor copier, Runnable wake)
       throws IOException {
     this.copier = copier;
     this.log = log;
     this.spill = spill;
     this.wake = wake;
+    ends = kept == null ? Descriptor.pipe() : kept.ends();
+    if (kept != null) {
+      transit = kept.transit();
+      kept.restore(log);
+      mark = transit.position();
+      // A process that died as it emptied the file has left it locked, and so empty.
+      spill.resumeAt(mark < SPILLING ? 0 : log.totalBytes() - (mark - SPILLING));
+      markProgress(0);
+      spilled = true;
+    }
+  }
+
+  /** From now on a crash loses no byte. Returns what {@link Kept#of} takes. */
+  public synchronized List<Descriptor> keep() throws IOException {
+    Descriptor made = Descriptor.inMemory("allot-output");
+    transit = made;
+    byte[] whole = log.whole();
+    if (whole != null) {
+      made.writeAt(0, ByteBuffer.wrap(whole));
+    }
+    markProgress(0);
+    return List.of(ends.near(), ends.far(), spill.descriptor(), made);
+  }
+
+  /** It spares the bytes that were just read. */
+  private void markProgress(int unloggedBytes) throws IOException {
+    if (transit == null || (mark == SHORT && spill.readUpTo() == 0 && log.isInMemory())) {
+      return;
+    }
+    if (mark == SHORT) {
+      log.keepOnDisk();
+    }
+    long logged = spill.readUpTo() - unloggedBytes;
+    long next = spill.readUpTo() == 0 ? LONG : SPILLING + log.totalBytes() - logged;
+    if (next != mark) {
+      transit.setPosition(next);
+      mark = next;
+    }
+  }
+
+  private @Nullable ByteBuffer readPipe() throws IOException {
+    if (transit == null) {
+      return ends.near().read();
+    }
+    if (mark != SHORT) {
+      transit.truncate();
+    }
+    return ends.near().readThrough(transit, log.totalBytes());
   }
 
   public Descriptor tasksEnd() throws IOException {
@@ -131,13 +216,14 @@ public final class OutputPipe implements AutoCloseable {
   }
 
   /** Returns the count of bytes. */
-  public int copy() throws IOException {
+  public synchronized int copy() throws IOException {
     if (!spill.tryLock()) {
       return 0;
     }
     ByteBuffer earlier = spill.take();
     spilled = earlier != null;
-    ByteBuffer bytes = earlier != null ? earlier : ends.near().read();
+    markProgress(earlier == null ? 0 : earlier.remaining());
+    ByteBuffer bytes = earlier != null ? earlier : readPipe();
     if (earlier == null) {
       // Before the log's disk is used, where a stall is likeliest.
       spill.unlock();
@@ -172,6 +258,9 @@ public final class OutputPipe implements AutoCloseable {
       spill.unlock();
       ends.near().close();
       ends.far().close();
+      if (transit != null) {
+        transit.close();
+      }
     }
   }
 }

@@ -18,6 +18,11 @@ final class OutputTail {
     output.get(output.limit() - fresh, tail, old, fresh);
   }
 
+  /** For the start of a stream that an earlier process took. */
+  void skip(long bytes) {
+    totalBytes += bytes;
+  }
+
   long totalBytes() {
     return totalBytes;
   }

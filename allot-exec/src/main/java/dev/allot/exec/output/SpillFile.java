@@ -35,8 +35,25 @@ public final class SpillFile implements AutoCloseable {
 
   /** {@code stream} is the task's descriptor, 1 or 2. */
   public SpillFile(Path folder, int stream) throws IOException {
+    this(Descriptor.nameless(folder.resolve("spill")), stream);
+  }
+
+  public SpillFile(Descriptor file, int stream) {
     this.stream = stream;
-    file = Descriptor.nameless(folder.resolve("spill"));
+    this.file = file;
+  }
+
+  Descriptor descriptor() {
+    return file;
+  }
+
+  long readUpTo() {
+    return readUpTo;
+  }
+
+  /** Goes on where an earlier process had come to, unless that had just emptied the file. */
+  void resumeAt(long offset) throws IOException {
+    readUpTo = offset > 0 && file.readAt(offset - 1).hasRemaining() ? offset : 0;
   }
 
   public void handTo(Proxy first) throws IOException {

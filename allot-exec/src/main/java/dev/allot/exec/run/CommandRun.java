@@ -10,6 +10,7 @@ import dev.allot.api.Output;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
+import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
 import dev.allot.exec.account.AccountRefused;
@@ -29,14 +30,18 @@ import dev.allot.exec.image.PeerImages;
 import dev.allot.exec.image.UnpackedImage;
 import dev.allot.exec.isolation.Gpus;
 import dev.allot.exec.isolation.Isolation;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.Cgroup;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.limit.DiskUse;
 import dev.allot.exec.limit.Leftovers;
 import dev.allot.exec.limit.ScratchWatch;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.UnixAccount;
+import dev.allot.exec.output.OutputPipe;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
 import dev.allot.exec.step.JobSteps;
@@ -51,6 +56,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command: it finds a cell, runs there, and says truly how that ended. */
@@ -63,7 +69,9 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private final Runner.Launch launch;
   private final RunOutput output;
   private final Executor loop;
-  private final @Nullable FileSupply files;
+  private final KeptRun kept;
+  private final @Nullable FoundRun found;
+  private @Nullable FileSupply files;
   private final @Nullable PeerImages images;
   private final DesiredState desired;
   private final RightOfWay rightOfWay;
@@ -95,9 +103,14 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       Executor loop,
       RightOfWay rightOfWay,
       @Nullable FileSupply files,
-      @Nullable PeerImages images) {
+      @Nullable PeerImages images,
+      KeptRun kept,
+      @Nullable FoundRun found) {
+    this.kept = kept;
+    this.found = found;
     times = new RunTimes(leaseTimer);
     entrance = new Entrance(launch.slots());
+    kept.setVisited(entrance::inUse);
     desired = new DesiredState(launch.slots());
     this.rightOfWay = rightOfWay;
     this.images = images;
@@ -111,6 +124,23 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   public void go(double speed) {
     times.ask();
     desired.go(speed);
+    if (found != null) {
+      times.resume(found.parts(), found.gauges());
+      entrance.addCpu(found.gauges().enteredCpuMs() * 1000);
+      freeze();
+    }
+  }
+
+  /** For a recovered run, which may be older than the peer's supply. It comes before that runs. */
+  public void useFileStore(FileSupply supply) {
+    files = supply;
+  }
+
+  @Override
+  public RunHandle keep(byte[] claim) {
+    kept.begin(claim);
+    desired.wake();
+    return kept;
   }
 
   @Override
@@ -198,7 +228,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   @Override
   public @Nullable List<Step> steps() {
     JobSteps all = jobSteps;
-    return all == null ? null : all.steps();
+    KeptRun.Steps saved = found == null ? null : found.steps();
+    return all != null
+        ? all.steps()
+        : saved == null || saved.ended().isEmpty() ? null : saved.ended();
   }
 
   @Override
@@ -210,7 +243,11 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   @Override
   public long keptFromCpuMs() {
     Supervision seen = supervision;
-    return seen == null ? 0 : seen.cpu().keptFromCpuMs();
+    return seen == null ? earlier().keptFromCpuMs() : seen.cpu().keptFromCpuMs();
+  }
+
+  private KeptRun.Gauges earlier() {
+    return found == null ? KeptRun.Gauges.NONE : found.gauges();
   }
 
   @Override
@@ -275,7 +312,8 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   @Override
   public @Nullable String collected() {
     Staging staged = staging;
-    return staged != null ? staged.collected() : null;
+    KeptRun.Ending ending = found == null ? null : found.ending();
+    return ending != null ? ending.collected() : staged != null ? staged.collected() : null;
   }
 
   /** Its slots are free while that takes long. */
@@ -321,7 +359,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   /** False if the command surely never began. */
   public boolean mayHaveRun() {
     Supervision seen = supervision;
-    return seen != null && seen.started() && !refusedByCell;
+    return found != null || (seen != null && seen.started() && !refusedByCell);
   }
 
   /** Whether it ran, and for less than this. Only the thread that executed it may ask. */
@@ -332,8 +370,13 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   /** Blocks until no process of the run is left. Throws if the peer, not the task, is at fault. */
   public Runner.Exit execute(Launcher launcher) throws IOException {
+    if (found != null && found.ending() != null) {
+      return endedEarlier(found, found.ending());
+    }
     try {
-      if (!desired.awaitStart() || !fetchImage(launcher)) {
+      lease = found == null ? null : found.takeImage();
+      image = lease == null ? null : lease.await(() -> false);
+      if (found == null && (!desired.awaitStart() || !fetchImage(launcher))) {
         return neverBegun();
       }
       String sealed = Sealer.problem(launch.process().env());
@@ -349,7 +392,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
               Gpus.minorsOf(requireNonNullElse(launch.gpus(), "")),
               image == null ? null : image.root());
       Leftovers leftovers = launcher.cellMaker().leftovers();
-      leftoverBytes = leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
+      leftoverBytes = found != null ? 0 : leftovers.bear(launch.laneId(), launch.memoryMb() << 20);
       try {
         return executeFor(tenant, launcher);
       } finally {
@@ -362,7 +405,12 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       return faulted(String.valueOf(e.getMessage()));
     } catch (InterruptedException _) {
       throw new InterruptedIOException();
+    } catch (ImageFailure e) {
+      throw new IOException(e);
     } finally {
+      if (found != null && supervision == null) {
+        found.destroy(launcher.cellMaker());
+      }
       Staging staged = staging;
       if (staged != null) {
         staged.close();
@@ -372,6 +420,33 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
         lease = null;
       }
     }
+  }
+
+  private Runner.Exit endedEarlier(FoundRun left, KeptRun.Ending end) throws IOException {
+    kept.detach();
+    try {
+      left.stdout().restore(output.stdout());
+      left.stderr().restore(output.stderr());
+    } finally {
+      left.closeStreams();
+    }
+    var _ = times.end(end.atNanos() - times.beganAtNanos());
+    uncollected = end.uncollected();
+    String out = output.stdout().tail();
+    String err = output.stderr().tail();
+    return new Runner.Exit(
+        end.code(),
+        out,
+        err,
+        end.reason(),
+        end.cpuMs(),
+        end.peakMemoryMb(),
+        null,
+        true,
+        false,
+        0,
+        0,
+        0);
   }
 
   /** Returns false if it was told to stop meanwhile. */
@@ -410,6 +485,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
     var staged = new Staging(files, launch, this::stopWanted);
     staging = staged;
+    if (found != null) {
+      staged.setPlaced(found.parts().inputBytes());
+      return true;
+    }
     try {
       boolean fetched = staged.placeIn(cell.files(), owner);
       if (launch.process().needsFileStore()) {
@@ -455,32 +534,44 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     long memoryBytes = (launch.memoryMb() << 20) - leftoverBytes;
     var cellLimits = new CellGroups.Limits(memoryBytes, processLimit);
     ForkServer.Kind kind = kindOfServer(cellLimits);
-    Cell cell = launcher.cells().take(tenant, cellLimits, kind, this);
+    Cell cell =
+        found != null
+            ? launcher.cells().takeOver(found.cell(), tenant)
+            : launcher.cells().take(tenant, cellLimits, kind, this);
     ScratchWatch.User scratch = new Scratch(cell);
     boolean reusable = false;
     var note = new KillNote(launch);
     long beganAtMs = System.currentTimeMillis();
     try {
       launcher.scratch().add(scratch);
-      if (kind != null) {
+      if (kind != null && found == null) {
         cell.admitServer(kind);
       }
+      boolean filtersGpus =
+          found != null
+              ? found.parts().cell().filtersGpus()
+              : launcher.cellMaker().keepToGpus(cell, tenant.gpus());
       Map<String, String> ofCell =
-          launcher.cellMaker().keepToGpus(cell, tenant.gpus())
+          filtersGpus
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
       Map<String, String> ofSteps = JobSteps.variablesFor(launch.process().env(), cell.files());
       Map<String, String> own = new HashMap<>(ofCell);
       own.putAll(ofSteps);
       Command command = new Command(launch, tenant.user(), cell.files(), own, image);
-      cell.files().prepare(tenant.user().account(), launch.process().script());
+      if (found == null) {
+        cell.files().prepare(tenant.user().account(), launch.process().script());
+      }
       if (!fetchFiles(cell, tenant.user().account())) {
         return neverBegun();
       }
       Spawn spawn =
-          cell.prepare(command, tenant.user(), launcher.cellMaker().priority(), desired.held());
+          found != null
+              ? cell.resume(command, tenant.user(), found.parts().spawn(), found.replies())
+              : cell.prepare(
+                  command, tenant.user(), launcher.cellMaker().priority(), desired.held());
       // A hung disk may have held up the steps above until the task was given to another peer.
-      if (!desired.awaitStart()) {
+      if (found == null && !desired.awaitStart()) {
         return neverBegun();
       }
       CpuShare share = new CpuShare(scratch.slots(), launcher.cellMaker().coresPerSlot());
@@ -496,7 +587,16 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       cell.groups().setKillsAll(!launch.policy().survivesOom());
       Supervision begun =
           new Supervision(
-              cell, spawn, desired, times, share, limits, new LeftoverGrace(launch), note);
+              cell,
+              spawn,
+              desired,
+              times,
+              share,
+              limits,
+              new LeftoverGrace(launch),
+              note,
+              kept,
+              found);
       supervision = begun;
       long beganAtNanos = System.nanoTime();
       entrance.open(new Entrance.Place(launcher.cellMaker(), cell, tenant, command));
@@ -504,13 +604,25 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
           ofSteps.isEmpty()
               ? null
               : new JobSteps(
-                  cell, entrance, command.variables(), spawn::setRelays, launcher.background());
+                  cell,
+                  entrance,
+                  command.variables(),
+                  spawn::setRelays,
+                  kept,
+                  launcher.background());
       jobSteps = steps;
       try (steps) {
-        if (steps != null) {
+        if (steps != null && found != null) {
+          steps.resume(requireNonNull(found.steps()), found.ofSteps());
+        } else if (steps != null) {
           steps.open(tenant.user().account());
         }
-        begun.run(launch.process().stdinBytes(), output, launcher.background());
+        begun.run(
+            launch.process().stdinBytes(),
+            output,
+            launcher.background(),
+            () -> saveGauges(begun),
+            (stdout, stderr) -> hold(launcher, begun, spawn, stdout, stderr));
       } finally {
         entrance.close();
       }
@@ -550,16 +662,22 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       }
       interrupted = breach == null && endedWithMachine(launcher, begun, beganAtNanos);
       CannotRun unstored = interrupted ? null : storeFiles(cell);
+      Runner.Exit exit = exit(spawn, tenant.user(), breach, diskFull, begun, unstored);
+      saveEnding(begun, exit);
       reusable =
           !interrupted
               && !entrance.wasUsed()
+              && found == null
               && begun.leftCellReady()
               && breach == null
               && shortage == null
               && unstored == null
               && clear(cell);
-      return exit(spawn, tenant.user(), breach, diskFull, begun, unstored);
+      return exit;
     } finally {
+      if (mayHaveRun()) {
+        kept.bar();
+      }
       note.close();
       launcher.scratch().remove(scratch);
       if (reusable) {
@@ -578,12 +696,80 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
   }
 
+  private void saveGauges(Supervision seen) {
+    if (output.diskFailed()) {
+      kept.bar();
+    }
+    kept.saveGauges(
+        new KeptRun.Gauges(
+            keptFromCpuMs(),
+            unsureMs(),
+            seen.limits().peakBytes(),
+            heldBackMs(),
+            heldUpMicros(),
+            entrance.cpuMs()));
+  }
+
+  /** Comes before its cell is cleared. An end that may be its machine's is not worth keeping. */
+  private void saveEnding(Supervision seen, Runner.Exit exit) {
+    if (kept.begun()
+        && !interrupted
+        && laterLook == null
+        && !exit.killed()
+        && !output.diskFailed()) {
+      saveGauges(seen);
+      long atNanos = System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(times.endedAgoMicros());
+      kept.saveEnding(
+          new KeptRun.Ending(
+              exit.code(),
+              exit.reason(),
+              exit.cpuMs(),
+              exit.peakMemoryMb(),
+              collected(),
+              uncollected,
+              atNanos));
+    }
+  }
+
+  private void hold(
+      Launcher launcher, Supervision seen, Spawn spawn, OutputPipe stdout, OutputPipe stderr) {
+    JobSteps steps = jobSteps;
+    Staging staged = staging;
+    var parts =
+        new KeptRun.Parts(
+            launcher.cellMaker().groups().words(),
+            seen.cell().saved(),
+            spawn.saved(),
+            image == null
+                ? null
+                : new KeptRun.Image(
+                    image.root().toString(), image.variables(), requireNonNull(lease).bytes()),
+            seen.cpu().earlierCpuMicros(),
+            times.goAtNanos(),
+            times.beganAtNanos(),
+            staged == null ? 0 : staged.inputBytes());
+    kept.hold(
+        launcher.cellMaker(),
+        seen.cell(),
+        parts,
+        () ->
+            Stream.of(
+                    stdout.keep(),
+                    stderr.keep(),
+                    steps == null ? List.<Descriptor>of() : steps.toHold())
+                .flatMap(List::stream)
+                .toList());
+  }
+
   private boolean endedWithMachine(Launcher launcher, Supervision seen, long beganAtNanos)
       throws InterruptedException {
     int code = seen.code();
     // A kill that came too late to end it says nothing of why it ended.
     if (seen.terminated() || (desired.killWanted() && code == Spawn.KILLED)) {
       return false;
+    }
+    if (seen.killedInAbsence()) {
+      return true;
     }
     // Only with no isolation can a task kill its cell's first process itself.
     if (seen.lostCell() && launcher.cellMaker().isolation() != Isolation.NONE) {

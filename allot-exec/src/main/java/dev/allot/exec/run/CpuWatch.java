@@ -3,6 +3,7 @@ package dev.allot.exec.run;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.ProcessTree;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.limit.CellGroups;
 import dev.allot.exec.limit.CpuShare;
 import java.io.IOException;
@@ -35,6 +36,7 @@ public final class CpuWatch {
   private volatile long usedMs;
   private long countedAtNanos;
   private long idleNanos;
+  private KeptRun.Gauges earlier = KeptRun.Gauges.NONE;
 
   public CpuWatch(Cell cell, Spawn spawn, CpuShare share) {
     this.cell = cell;
@@ -45,6 +47,21 @@ public final class CpuWatch {
   public void prepare() throws IOException {
     hurry();
     earlierCpuMicros = cell.groups().cpuMicros();
+  }
+
+  /** In place of that, for a task that an earlier process launched. */
+  void resume(KeptRun.Parts parts, KeptRun.Gauges gauges) throws IOException {
+    hurry();
+    earlierCpuMicros = parts.earlierCpuMicros();
+    earlier = gauges;
+    keptFromCpuMs = gauges.keptFromCpuMs();
+    unsureMs = gauges.unsureMs();
+    cpuMs = look(1).cpuMs();
+    usedMs = cpuMs;
+  }
+
+  long earlierCpuMicros() {
+    return earlierCpuMicros;
   }
 
   public void begin() {
@@ -130,8 +147,8 @@ public final class CpuWatch {
     lookedAtNanos = atNanos;
     cpuMs = totalCpuMs;
     usedMs = Math.max(usedMs, totalCpuMs);
-    keptFromCpuMs = share.keptFromCpuMs();
-    unsureMs = share.unsureMs();
+    keptFromCpuMs = earlier.keptFromCpuMs() + share.keptFromCpuMs();
+    unsureMs = earlier.unsureMs() + share.unsureMs();
   }
 
   /** Whether it used no CPU between the last two looks. */

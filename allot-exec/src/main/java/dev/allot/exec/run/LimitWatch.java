@@ -238,6 +238,10 @@ public final class LimitWatch {
     }
   }
 
+  void resume(long earlierPeakBytes) {
+    peakBytes = earlierPeakBytes;
+  }
+
   public long peakBytes() {
     return peakBytes;
   }

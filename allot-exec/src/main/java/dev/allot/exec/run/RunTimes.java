@@ -3,6 +3,7 @@ package dev.allot.exec.run;
 import dev.allot.env.Runner;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.LeaseTimer;
+import dev.allot.exec.keep.KeptRun;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,28 @@ final class RunTimes {
     beganAtNanos = System.nanoTime();
     sentAtNanos = beganAtNanos;
     lookedAtNanos = beganAtNanos;
+  }
+
+  synchronized long goAtNanos() {
+    return goAtNanos;
+  }
+
+  synchronized long beganAtNanos() {
+    return beganAtNanos;
+  }
+
+  /** In place of all the above, for a command that an earlier process launched. */
+  synchronized void resume(KeptRun.Parts parts, KeptRun.Gauges gauges) {
+    began = true;
+    launched = true;
+    launching = new Runner.Launching(0, 0, true);
+    goAtNanos = parts.goAtNanos();
+    beganAtNanos = parts.beganAtNanos();
+    askedAtNanos = beganAtNanos;
+    sentAtNanos = beganAtNanos;
+    lookedAtNanos = System.nanoTime();
+    fetchNanos = TimeUnit.MILLISECONDS.toNanos(gauges.heldBackMs());
+    blocked.earlierNanos = TimeUnit.MICROSECONDS.toNanos(gauges.heldUpMicros());
   }
 
   /**

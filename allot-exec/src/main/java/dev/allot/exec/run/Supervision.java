@@ -7,6 +7,8 @@ import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.LaunchGate;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.host.ProcessTree;
+import dev.allot.exec.keep.FoundRun;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.limit.CpuShare;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +52,13 @@ final class Supervision {
   private final LimitWatch limits;
   private final LeftoverGrace grace;
   private final KillNote note;
+  private final KeptRun kept;
+  private final @Nullable FoundRun found;
 
+  private final long madeAtNanos = System.nanoTime();
   private final List<Runnable> askers = new ArrayList<>();
   private boolean started;
+  private boolean held;
   private boolean frozen;
   private boolean whollyFrozen;
   private boolean frozenInAbsence;
@@ -73,7 +80,12 @@ final class Supervision {
       CpuShare share,
       LimitWatch limits,
       LeftoverGrace grace,
-      KillNote note) {
+      KillNote note,
+      KeptRun kept,
+      @Nullable FoundRun found)
+      throws IOException {
+    this.kept = kept;
+    this.found = found;
     this.note = note;
     this.grace = grace;
     this.cell = cell;
@@ -82,6 +94,13 @@ final class Supervision {
     this.times = times;
     cpu = new CpuWatch(cell, spawn, share);
     this.limits = limits;
+    if (found != null) {
+      started = true;
+      held = true;
+      frozen = true;
+      cpu.resume(found.parts(), found.gauges());
+      limits.resume(found.gauges().peakBytes());
+    }
   }
 
   /** False if the command surely never began. */
@@ -97,6 +116,13 @@ final class Supervision {
   /** Whether the cell's first process was killed, and took unfinished work with it. */
   boolean lostCell() {
     return lostCell && (!spawn.mainEnded() || cutShort());
+  }
+
+  /** Whether it was killed while it had no peer, as by a service manager. */
+  boolean killedInAbsence() {
+    return found != null
+        && spawn.code() == Spawn.KILLED
+        && found.parts().spawn().launchedAtNanos() + spawn.lifeNanos() - madeAtNanos < 0;
   }
 
   long lifeNanos() {
@@ -143,22 +169,48 @@ final class Supervision {
     return limits;
   }
 
-  /** Returns when the cell is empty, or must be destroyed to be sure of it. */
-  void run(byte[] input, RunOutput output, Executor copier)
+  /**
+   * Returns when the cell is empty, or must be destroyed to be sure of it.
+   *
+   * @param saveGauges is called often, and then {@code hold} once, if it is to outlive the peer
+   */
+  void run(
+      byte[] input,
+      RunOutput output,
+      Executor copier,
+      Runnable saveGauges,
+      BiConsumer<OutputPipe, OutputPipe> hold)
       throws IOException, InterruptedException {
     try (OutputPipe stdout =
-            new OutputPipe(output.stdout(), cell.spillOf(1), copier, desired::wake);
+            new OutputPipe(
+                output.stdout(),
+                cell.spillOf(1),
+                found == null ? null : found.stdout(),
+                copier,
+                desired::wake);
         OutputPipe stderr =
-            new OutputPipe(output.stderr(), cell.spillOf(2), copier, desired::wake);
+            new OutputPipe(
+                output.stderr(),
+                cell.spillOf(2),
+                found == null ? null : found.stderr(),
+                copier,
+                desired::wake);
         Descriptor stdin =
             input.length == 0 ? Descriptor.open(NO_INPUT) : Descriptor.sealed("stdin", input);
         Descriptor alarm = Descriptor.event()) {
-      cpu.prepare();
-      spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
-      begin();
+      if (found == null) {
+        cpu.prepare();
+        spawn.start(cell.first(), stdin, stdout.tasksEnd(), stderr.tasksEnd());
+        begin();
+      }
+      cpu.begin();
       desired.setAlarm(alarm);
       try {
-        follow(stdout, stderr, alarm);
+        try {
+          follow(stdout, stderr, alarm, saveGauges, hold);
+        } finally {
+          kept.detach();
+        }
         stdout.awaitCopy();
         stderr.awaitCopy();
         if (stdout.hasSpill() || stderr.hasSpill()) {
@@ -200,10 +252,15 @@ final class Supervision {
           });
     }
     started = gate == null || gate.opened();
-    cpu.begin();
   }
 
-  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm) throws IOException {
+  private void follow(
+      OutputPipe stdout,
+      OutputPipe stderr,
+      Descriptor alarm,
+      Runnable saveGauges,
+      BiConsumer<OutputPipe, OutputPipe> hold)
+      throws IOException {
     boolean stoodStill = false;
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
       // After SIGTERM, the worker says how long the processes have to save their work.
@@ -229,9 +286,11 @@ final class Supervision {
       if ((ready & 16) != 0) {
         limits.onShortage();
       }
-      if ((ready & 1) != 0 && !spawn.receive(cell.first())) {
-        lostCell = true;
-        return;
+      if ((ready & 1) != 0) {
+        if (!(held ? spawn.receive(cell.first(), kept::saveReply) : spawn.receive(cell.first()))) {
+          lostCell = true;
+          return;
+        }
       }
       // The kernel looks at the pipes after the connection, so after the last reply was sent.
       pipesEmptyAtEnd = spawn.cellEmpty() && out != null && err != null && (ready & (2 | 4)) == 0;
@@ -259,6 +318,13 @@ final class Supervision {
       }
       if ((ready & 8) != 0) {
         var _ = alarm.read();
+      }
+      if (kept.begun() && spawn.launch() != null) {
+        saveGauges.run();
+        if (!held && !spawn.mainEnded() && !spawn.cellEmpty()) {
+          held = true;
+          hold.accept(stdout, stderr);
+        }
       }
       // A reply that is still unread may tell of the end.
       if (answering && (ready & 1) == 0) {
@@ -306,6 +372,10 @@ final class Supervision {
     // What the task has written must still reach its files, unless the whole run is to stop.
     List<Long> spared = desired.killWanted() ? List.of() : spawn.relayPids();
     long patienceNanos = spared.isEmpty() ? KILL_PATIENCE_NANOS : RELAY_PATIENCE_NANOS;
+    if (desired.killWanted() || !grace.waived()) {
+      // A later process would not know why they died.
+      kept.bar();
+    }
     if (!killing) {
       killing = true;
       killedEarlier = spawn.othersKilled();
@@ -342,7 +412,7 @@ final class Supervision {
     if (spawn.launch() != null) {
       note.follow(processes, spawn.livingMainPid());
       for (TaskSignal signal : desired.takeSignals()) {
-        processes.signal(signal, spawn.livingMainPid(), cell.server() != null);
+        processes.signal(signal, spawn.livingMainPid(), spawn.hasServer());
       }
     }
     if (desired.terminateWanted()) {

@@ -74,6 +74,11 @@ public final class Staging implements AutoCloseable {
     return true;
   }
 
+  /** In place of that, if an earlier process has placed them. */
+  public void setPlaced(long bytes) {
+    inputBytes = bytes;
+  }
+
   /** How much of the cell's folder is not the task's own doing. Until it begins, all of it. */
   public long inputBytes() {
     return inputBytes;

@@ -8,6 +8,7 @@ import dev.allot.api.Step;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.OutputRelays;
 import dev.allot.exec.entry.Entrance;
+import dev.allot.exec.keep.KeptRun;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.UnixAccount;
@@ -22,13 +23,17 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +54,7 @@ public final class JobSteps implements AutoCloseable {
   private final Map<String, String> ofJob = new TreeMap<>();
   private final Consumer<List<Long>> onRelays;
   private final Executor threads;
-  private final SrunProgram program = new SrunProgram();
+  private final KeptRun kept;
   private final StepTurns turns = new StepTurns();
   private final AtomicInteger numbers = new AtomicInteger();
   private final AtomicLong heldBytes = new AtomicLong();
@@ -59,6 +64,9 @@ public final class JobSteps implements AutoCloseable {
   private @Nullable Descriptor ofRelays;
   private @Nullable String outputFailure;
   private volatile boolean closed;
+  private SrunProgram program = new SrunProgram(UUID.randomUUID().toString());
+  private List<Long> relayPids = List.of();
+  private @Nullable Descriptor listener;
 
   /** {@code onRelays} gets the pids, in the cell, of the processes that write the job's files. */
   public JobSteps(
@@ -66,7 +74,9 @@ public final class JobSteps implements AutoCloseable {
       Entrance entrance,
       Map<String, String> variables,
       Consumer<List<Long>> onRelays,
+      KeptRun kept,
       Executor threads) {
+    this.kept = kept;
     this.cell = cell;
     this.entrance = entrance;
     variables.forEach(
@@ -89,10 +99,44 @@ public final class JobSteps implements AutoCloseable {
     files.addProgram(PROGRAM, program.build(files.inside()), account);
     Path socket = files.onHost().resolve(SrunProgram.SOCKET);
     Files.deleteIfExists(socket);
-    Descriptor listener = Descriptor.listen(socket);
-    var _ = own(listener);
-    threads.execute(() -> accept(listener));
+    listenAt(Descriptor.listen(socket));
     CellFiles.reserve(socket, account);
+  }
+
+  /** In place of that. A call that came while the job had no peer still waits to be accepted. */
+  public synchronized void resume(KeptRun.Steps saved, List<Descriptor> held) {
+    program = new SrunProgram(saved.secret());
+    numbers.set(saved.nextNumber());
+    saved.ended().forEach(this::note);
+    relayPids = saved.relayPids();
+    outputFailure = saved.outputFailure();
+    if (held.size() > 1) {
+      ofRelays = held.getLast();
+      var _ = own(ofRelays);
+      onRelays.accept(relayPids);
+    }
+    listenAt(held.getFirst());
+  }
+
+  private synchronized void listenAt(Descriptor socket) {
+    listener = socket;
+    var _ = own(socket);
+    kept.saveSteps(saved());
+    threads.execute(() -> accept(socket));
+  }
+
+  private synchronized KeptRun.Steps saved() {
+    return new KeptRun.Steps(
+        program.secret, numbers.get(), List.copyOf(steps.values()), relayPids, outputFailure);
+  }
+
+  /** What {@link #resume} takes. */
+  public synchronized List<Descriptor> toHold() {
+    return Stream.of(listener, ofRelays).filter(Objects::nonNull).toList();
+  }
+
+  private synchronized void endCall() {
+    kept.endCall(saved());
   }
 
   private synchronized boolean own(Descriptor socket) {
@@ -104,26 +148,38 @@ public final class JobSteps implements AutoCloseable {
     socket.close();
   }
 
-  private void accept(Descriptor listener) {
+  private void accept(Descriptor socket) {
     try {
       while (true) {
         calls.acquire();
-        Descriptor connection = listener.accept();
-        threads.execute(() -> serve(connection));
+        // A call that is accepted is lost with this process.
+        while (Descriptor.poll(TimeUnit.HOURS.toNanos(1), socket) == 0) {}
+        if (closed) {
+          return;
+        }
+        kept.beginCall();
+        try {
+          Descriptor connection = socket.accept();
+          threads.execute(() -> serve(connection));
+        } catch (IOException e) {
+          endCall();
+          throw e;
+        }
       }
     } catch (IOException | InterruptedException _) {
       // The job has ended. Otherwise its further steps fail to connect, and say so.
     } finally {
-      release(listener);
+      socket.shutDown(Linux.SHUT_RDWR);
+      release(socket);
     }
   }
 
   private void serve(Descriptor connection) {
     var srun = new SrunProcess(connection);
-    boolean kept = false;
+    boolean needed = false;
     try (var room = new Room()) {
       try {
-        kept = own(connection) && answer(program.read(connection, room), srun, room);
+        needed = own(connection) && answer(program.read(connection, room), srun, room);
       } catch (IOException | ApiException e) {
         srun.exit(1, "srun: error: " + e.getMessage() + "\n");
       } catch (RuntimeException | StackOverflowError e) {
@@ -133,9 +189,10 @@ public final class JobSteps implements AutoCloseable {
     } catch (IOException | InterruptedException _) {
       // If srun still runs, it says that it has lost the peer.
     } finally {
-      if (!kept) {
+      if (!needed) {
         release(connection);
       }
+      endCall();
       calls.release();
     }
   }
@@ -234,18 +291,25 @@ public final class JobSteps implements AutoCloseable {
         throw new IOException("the job's script has begun already");
       }
     }
-    onRelays.accept(
+    List<Long> pids =
         srun.relay(
             name(variables.get(SlurmCaller.STDOUT_VARIABLE)),
             name(variables.get(SlurmCaller.STDERR_VARIABLE)),
-            ofJob.containsKey("SLURM_OPEN_MODE") || ofJob.containsKey("SLURM_ARRAY_TASK_COUNT")));
-    synchronized (this) {
-      if (closed || ofRelays != null) {
-        return false;
-      }
-      ofRelays = srun.connection();
+            ofJob.containsKey("SLURM_OPEN_MODE") || ofJob.containsKey("SLURM_ARRAY_TASK_COUNT"));
+    onRelays.accept(pids);
+    if (!kept.holdAlso(srun.connection(), () -> takeRelays(srun.connection(), pids))) {
+      return false;
     }
     srun.become(command, variables);
+    return true;
+  }
+
+  private synchronized boolean takeRelays(Descriptor connection, List<Long> pids) {
+    if (closed || ofRelays != null) {
+      return false;
+    }
+    ofRelays = connection;
+    relayPids = pids;
     return true;
   }
 
@@ -264,7 +328,11 @@ public final class JobSteps implements AutoCloseable {
       closed = true;
       sockets.forEach(socket -> socket.shutDown(Linux.SHUT_RDWR));
       if (ofRelays != null) {
-        outputFailure = failureOn(ofRelays);
+        String failure = failureOn(ofRelays);
+        if (failure != null) {
+          outputFailure = failure;
+          kept.saveSteps(saved());
+        }
         release(ofRelays);
       }
     }

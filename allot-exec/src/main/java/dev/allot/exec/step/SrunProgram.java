@@ -16,7 +16,6 @@ import java.security.MessageDigest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 
 /**
  * The program that a job runs for {@code srun}. It connects to its cell's socket, sends its secret,
@@ -35,7 +34,11 @@ final class SrunProgram {
   }
 
   /** Landlock keeps another task of the account from this program, but not from the socket. */
-  private final String secret = UUID.randomUUID().toString();
+  final String secret;
+
+  SrunProgram(String secret) {
+    this.secret = secret;
+  }
 
   byte[] build(Path folder) {
     return Proxy.program(

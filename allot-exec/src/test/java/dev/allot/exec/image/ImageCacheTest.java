@@ -29,7 +29,7 @@ class ImageCacheTest {
 
   @BeforeEach
   void open() throws IOException {
-    cache = new ImageCache(folder, 100, new Log(_ -> {}));
+    cache = new ImageCache(folder, 100, List.of(), new Log(_ -> {}));
   }
 
   @AfterEach
@@ -54,6 +54,22 @@ class ImageCacheTest {
     TestRunner.await(() -> Files.notExists(old));
     assertThat(held).exists();
     assertThat(recent).exists();
+  }
+
+  @Test
+  void anImageThatAKeptTaskRunsInStaysUntilItsLastTaskEnds() throws Exception {
+    UnpackedImage kept = new UnpackedImage(rootOf(take("kept", "one", 30)), Map.of());
+    Path other = useOnce("other");
+    cache.close();
+    cache = new ImageCache(folder, 100, List.of(kept.root()), new Log(_ -> {}));
+    ImageLease first = cache.resume(kept, 30);
+    ImageLease second = cache.resume(kept, 30);
+    first.close();
+    TestRunner.await(() -> Files.notExists(other));
+    assertThat(kept.root()).exists();
+
+    second.close();
+    TestRunner.await(() -> Files.notExists(kept.root()));
   }
 
   @Test

@@ -59,7 +59,8 @@ class ImageTest extends RunnerCase {
         mkdir -m 777 open; echo shown >open/file; chmod 666 open/file
         """);
     images =
-        new PeerImages(PeerImages.Config.DEFAULT, peer.data.resolve("images"), new Log(_ -> {}));
+        new PeerImages(
+            PeerImages.Config.DEFAULT, peer.data.resolve("images"), List.of(), new Log(_ -> {}));
     peer.runner.useImages(images);
     peer.runner.useFileStore(new OneLayout());
   }

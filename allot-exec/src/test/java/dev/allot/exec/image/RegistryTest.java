@@ -73,7 +73,10 @@ class RegistryTest {
     registries = new Registries(Map.of("a", folder.resolve("login")), Set.of(host));
     images =
         new PeerImages(
-            new PeerImages.Config(registries, null), folder.resolve("peer:7400"), new Log(_ -> {}));
+            new PeerImages.Config(registries, null),
+            folder.resolve("peer:7400"),
+            List.of(),
+            new Log(_ -> {}));
   }
 
   @AfterEach

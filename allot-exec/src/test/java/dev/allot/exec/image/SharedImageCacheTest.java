@@ -18,7 +18,7 @@ class SharedImageCacheTest {
 
   @Test
   void oneTeamsLargeImagesLeaveAnothersSmallOne(@TempDir Path folder) throws Exception {
-    ImageCache cache = new ImageCache(folder, 100, new Log(_ -> {}));
+    ImageCache cache = new ImageCache(folder, 100, List.of(), new Log(_ -> {}));
     try {
       use(cache, "small", "modest", 10);
       for (int i = 0; i < 3; i++) {

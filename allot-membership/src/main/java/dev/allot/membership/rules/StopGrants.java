@@ -86,7 +86,11 @@ public final class StopGrants {
       case StopAmendment.ReadyToStop ready ->
           unchangedSince(ready.epoch(), List.of(ready.member()))
               .filter(peer -> peer.plannedStop().stage() == Stage.FINISHING)
-              .forEach(peer -> move(peer, Stage.READY));
+              .forEach(
+                  peer ->
+                      move(
+                          peer.planning(peer.plannedStop().leavingRuns(ready.leavesRuns())),
+                          Stage.READY));
     }
   }
 

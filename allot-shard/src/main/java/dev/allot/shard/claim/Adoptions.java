@@ -20,6 +20,7 @@ import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.Roster;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,11 +77,17 @@ public final class Adoptions {
   boolean park(Claim claim) {
     PeerId worker = requireNonNull(claim.worker());
     long nowMs = loop.wallMs();
-    long ranMs = state.suspectedAtMs.getOrDefault(worker, nowMs) - claim.grantedAtMs();
     if (claim.state() != Claim.State.RUNNING
         || !claim.mayHaveStarted()
-        || router.view().stopped(worker)
-        || state.patienceMs(claim, ranMs) == 0) {
+        || claim.custody() == null) {
+      return false;
+    }
+    Claim.Heir heir = heirOf(worker, claim);
+    // A new owner only guesses when the worker fell silent, by more than a kept run's age.
+    long untilMs =
+        heir == Claim.Heir.UNKNOWN ? state.suspectedAtMs.getOrDefault(worker, nowMs) : nowMs;
+    long ranMs = untilMs - claim.grantedAtMs();
+    if (hasLeftForGood(worker, heir) || state.patienceMs(claim, ranMs, heir) == 0) {
       return false;
     }
     TaskQueue queue = state.queueOf(claim.task());
@@ -90,8 +97,27 @@ public final class Adoptions {
     Purse purse = queue.lanePart.purse();
     var _ = purse.settle(claim.allowanceMs(), 0);
     long owedMs = -purse.delegate(-usedMs);
-    state.setClaim(claim.task(), claim.parked(new Claim.Absence(nowMs, ranMs, owedMs)));
+    state.setClaim(claim.task(), claim.parked(new Claim.Absence(nowMs, ranMs, owedMs, heir)));
     return true;
+  }
+
+  private Claim.Heir heirOf(PeerId removed, Claim claim) {
+    if (successorOf(claim) != null) {
+      return Claim.Heir.PRESENT;
+    }
+    boolean restarts =
+        router.view().stopped(removed)
+            && router.view().away().stream()
+                .anyMatch(
+                    peer ->
+                        peer.id().equals(removed)
+                            && peer.plannedStop().is(PlannedStop.Kind.RESTART)
+                            && peer.plannedStop().leavesRuns() != null);
+    return restarts ? Claim.Heir.EXPECTED : Claim.Heir.UNKNOWN;
+  }
+
+  private boolean hasLeftForGood(PeerId removed, Claim.Heir heir) {
+    return heir == Claim.Heir.UNKNOWN && router.view().stopped(removed);
   }
 
   /** Call it after the view's fence. */
@@ -110,10 +136,12 @@ public final class Adoptions {
       if (router.view().member(plea.heir()) == null) {
         Claim claim = claimOf(plea);
         forget(claim.task());
-        if (router.view().stopped(plea.heir())) {
+        Claim.Heir next = heirOf(plea.heir(), claim);
+        long ranMs = requireNonNull(claim.absence()).ranMs();
+        if (hasLeftForGood(plea.heir(), next) || state.patienceMs(claim, ranMs, next) == 0) {
           lose.accept(claim);
         } else {
-          waitAnew(claim);
+          waitAnew(claim, next);
         }
       }
     }
@@ -121,10 +149,11 @@ public final class Adoptions {
   }
 
   /** Its heir has been heard from, so this is another absence. */
-  private void waitAnew(Claim claim) {
+  private void waitAnew(Claim claim, Claim.Heir heir) {
     Claim.Absence last = requireNonNull(claim.absence());
     state.setClaim(
-        claim.task(), claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs())));
+        claim.task(),
+        claim.parked(new Claim.Absence(loop.wallMs(), last.ranMs(), last.owedMs(), heir)));
     batch.use();
   }
 
@@ -156,7 +185,8 @@ public final class Adoptions {
   }
 
   private long patienceMs(Claim parked) {
-    return state.patienceMs(parked, requireNonNull(parked.absence()).ranMs());
+    Claim.Absence absence = requireNonNull(parked.absence());
+    return state.patienceMs(parked, absence.ranMs(), absence.heir());
   }
 
   /** A date that jumps back must not make it wait for ever. */
@@ -285,8 +315,14 @@ public final class Adoptions {
     if (plea == null) {
       return new Explanation(
           Explanation.Cause.SUSPENDED,
-          "Its peer %s fell silent, and was removed. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
-              .formatted(claim.host(), Times.roughly(leftMs(claim)), claim.attempts().size()));
+          "Its peer %s %s. If that is back within %s, attempt %d goes on where it stopped. Otherwise the attempt is lost, at no charge."
+              .formatted(
+                  claim.host(),
+                  requireNonNull(claim.absence()).heir() == Claim.Heir.EXPECTED
+                      ? "is being restarted"
+                      : "fell silent, and was removed",
+                  Times.roughly(leftMs(claim)),
+                  claim.attempts().size()));
     }
     String lack =
         affordable(plea)
@@ -294,7 +330,7 @@ public final class Adoptions {
             : "shard " + state.shard + " has the allowance";
     return new Explanation(
         Explanation.Cause.SUSPENDED,
-        "Its peer %s was silent, and is back. It is suspended there, and goes on once %s."
+        "Its peer %s was away, and is back. It is suspended there, and goes on once %s."
             .formatted(claim.host(), lack));
   }
 

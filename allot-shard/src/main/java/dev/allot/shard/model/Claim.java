@@ -89,7 +89,18 @@ public record Claim(
    * @param owedMs what it is presumed to have used, which the shard's root keeps for it
    */
   @Since(7)
-  public record Absence(long sinceMs, long ranMs, long owedMs) {}
+  public record Absence(long sinceMs, long ranMs, long owedMs, Heir heir) {}
+
+  /** What was known of a worker's heir when the worker was removed. */
+  @Since(7)
+  public enum Heir {
+    /** Nothing, as it fell silent. */
+    UNKNOWN,
+    /** A successor has joined, so asking it costs no wait. */
+    PRESENT,
+    /** It has left in order to be started again. */
+    EXPECTED
+  }
 
   /** Each but the first two holds slots on a worker. */
   public enum State {

@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a shard keeps in memory, and which of it the next journal record must carry. */
 public final class ShardState {
+  /** A claim's age is the difference of two owners' dates. */
+  private static final long DATE_SLACK_MS = 1_000;
+
   /** The view that removes a worker may also move a shard, whose new owner must assume this. */
   private static final long USUALLY_SUSPECT_MS = 13_000;
 
@@ -253,7 +256,9 @@ public final class ShardState {
         if (!suspect && !silentWorkers.contains(worker)) {
           continue;
         }
-        boolean mayBeParked = suspect && patienceMs(claim, loop.wallMs() - claim.grantedAtMs()) > 0;
+        boolean mayBeParked =
+            suspect
+                && patienceMs(claim, loop.wallMs() - claim.grantedAtMs(), Claim.Heir.UNKNOWN) > 0;
         queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
         if (suspect) {
           silent.add(worker);
@@ -273,13 +278,17 @@ public final class ShardState {
   }
 
   /** How long a claim that has run for this time may stay parked; 0 if not at all. */
-  public long patienceMs(Claim claim, long ranMs) {
+  public long patienceMs(Claim claim, long ranMs, Claim.Heir heir) {
     Claim.Custody custody = claim.custody();
     if (custody == null
         || hasGoneBackAfter(custody.era())
         || (custody.credential() != null && credentials.termsOf(custody.credential()) == null)
-        || ranMs < OwnerMessage.Orphan.LEAST_RUN_MS) {
+        || (heir == Claim.Heir.UNKNOWN && ranMs < OwnerMessage.Orphan.LEAST_RUN_MS)
+        || ranMs < OwnerMessage.Orphan.LEAST_KEPT_MS - DATE_SLACK_MS) {
       return 0;
+    }
+    if (heir == Claim.Heir.EXPECTED) {
+      return lanes.lostAfterMsOf(queueOf(claim.task()).key().lane());
     }
     return Math.min(ranMs, lanes.lostAfterMsOf(queueOf(claim.task()).key().lane()));
   }

@@ -322,7 +322,16 @@ public final class RunCheck implements Observer {
 
   @Override
   public void crashed(Machine machine) {
-    crashed.addAll(requireNonNullElse(workersOfProcess.remove(machine), Set.of()));
+    Set<PeerId> workers = requireNonNullElse(workersOfProcess.remove(machine), Set.of());
+    crashed.addAll(workers);
+    if (machine.commands().keepsRuns) {
+      for (TaskStory.Run run : running.values()) {
+        if (workers.contains(run.peer) && !run.suspended()) {
+          vacate(run);
+          run.setSuspended(pool.world().nowMicros(), true);
+        }
+      }
+    }
     changedInTurn.remove(machine);
     int before = suspended.size();
     suspended.values().removeIf(each -> each.machine().equals(machine));

@@ -1,5 +1,7 @@
 package dev.allot.sim.swarm;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.RunHandle;
 import dev.allot.lane.LaneTree;
 import dev.allot.sim.check.AdoptionCheck;
 import dev.allot.sim.check.JobCheck;
@@ -31,7 +34,9 @@ import java.util.stream.Stream;
 final class LongRuns {
   private static final double SEEDS = 0.25;
   private static final long WORTH_A_WAIT_MS = 61_000;
-  private static final int MOST_IN_A_LANE = 12;
+  private static final long KEPT_AFTER_MS = 5_000;
+  private static final String STEPPING = "stepping";
+private static final int MOST_IN_A_LANE = 12;
 
   /** The brief silences end well within this time. */
   private static final long BRIEF_MS = 120_000;
@@ -53,6 +58,7 @@ final class LongRuns {
   private final Consumer<String> log;
   private final List<TaskStory> stories = new ArrayList<>();
   private final List<TaskStory> survivors = new ArrayList<>();
+  private final List<TaskStory> cutShort = new ArrayList<>();
 
   LongRuns(
       SimulatedPool pool,
@@ -80,6 +86,87 @@ final class LongRuns {
   static boolean drawnBy(long seed) {
     return Stream.of(RepairEnding.values()).noneMatch(ending -> ending.drawnBy(seed))
         && new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode())).chance(SEEDS);
+  }
+
+  /** Whether runs can outlive their peers' processes. */
+  static boolean keepsRunsIn(long seed) {
+    return new Dice(new SplittableRandom(seed * RunHandle.class.getName().hashCode())).chance(0.5);
+  }
+
+  /** Kills or restarts the peers of young commands, some of which end just then. */
+  void restartPeers(PlannedStops stops) {
+    for (int left = lanesWithNoLimit().isEmpty() ? 0 : 3; left > 0; left--) {
+      List<TaskStory> young = Stream.generate(this::drawYoung).limit(dice.between(2, 6)).toList();
+      stories.addAll(young);
+      teams.insistOn(young);
+      world.runForMs(dice.between(7_000, 9_000));
+      List<SimulatedHost> busy =
+          pool.hosts().stream()
+              .filter(
+                  host ->
+                      young.stream().anyMatch(runs.agesMsOn(List.of(host.machine()))::containsKey))
+              .toList();
+      restart(busy.isEmpty() ? drawVictims() : List.of(dice.oneOf(busy)), stops);
+      pool.await(() -> pool.hosts().stream().allMatch(SimulatedHost::ready), BRIEF_MS);
+      world.runForMs(SLACK_MS);
+    }
+  }
+
+  private TaskStory drawYoung() {
+    long lengthMs = dice.chance(0.5) ? dice.between(9_000, 12_000) : dice.between(12_000, 40_000);
+    TaskRequest.Builder task = TaskRequest.builder(dice.oneOf(lanesWithNoLimit()));
+    if (dice.chance(0.2)) {
+      task.sleepMs(lengthMs);
+    } else {
+      task.command(List.of(dice.chance(0.25) ? STEPPING : "sleep", "" + lengthMs / 1e3));
+    }
+    return tasks.create(task.build(), Long.MAX_VALUE);
+  }
+
+  /** A restart may cost no run, and a kill no command that is old enough and is waited for. */
+  private void restart(List<SimulatedHost> victims, PlannedStops stops) {
+    boolean planned = dice.chance(0.4);
+    runs.agesMsOn(Faults.machines(victims))
+        .forEach(
+            (story, ageMs) -> {
+              if (!stories.contains(story)) {
+                return;
+              }
+              boolean kept =
+                  ageMs >= KEPT_AFTER_MS
+                      && story.request().command() != null && !story.request().command().contains(STEPPING)
+                      && lostAfterMs(story) >= BRIEF_MS;
+              if (!planned && !kept) {
+                cutShort.add(story);
+              } else if (!cutShort.contains(story)) {
+                survivors.add(story);
+              }
+            });
+    if (planned) {
+      log.accept("fault: restart " + victims);
+      stops.restart(victims, DRAIN_MS);
+      return;
+    }
+    if (dice.chance(0.5)) {
+      List<Machine> machines = Faults.machines(victims);
+      Fabric.Split split = world.network().split(machines);
+      world.runForMs(dice.between(2_000, 5_000));
+      machines.forEach(Machine::crash);
+      split.heal();
+    }
+    for (int left = dice.between(1, 3); left > 0; left--) {
+      log.accept("fault: kill and start " + victims);
+      victims.forEach(host -> host.machine().crash());
+      world.runForMs(dice.logBetween(1, 1_500));
+      victims.forEach(pool::start);
+      world.runForMs(dice.logBetween(1, 1_000));
+    }
+  }
+
+  private List<String> lanesWithNoLimit() {
+    return scenario.lanes().leaves().stream()
+        .filter(lane -> scenario.lanes().timeLimitMs(lane) == Long.MAX_VALUE)
+        .toList();
   }
 
   /** Lanes and groups wait not at all, briefly, for long, or as by default. */
@@ -130,11 +217,7 @@ final class LongRuns {
 
   /** More wait than limits admit, and will take the permits of those that are parked. */
   void begin() {
-    List<String> lanes =
-        scenario.lanes().leaves().stream()
-            .filter(lane -> scenario.lanes().timeLimitMs(lane) == Long.MAX_VALUE)
-            .toList();
-    for (String lane : dice.someOf(lanes, 2)) {
+    for (String lane : dice.someOf(lanesWithNoLimit(), 2)) {
       int cap = Math.min(scenario.lanes().capOver(lane), MOST_IN_A_LANE);
       boolean limited = dice.chance(0.3);
       TaskRequest.Builder common = TaskRequest.builder(lane);
@@ -196,7 +279,7 @@ final class LongRuns {
       endure(silence(Faults.machines(victims)), dice.between(16_000, 120_000));
       if (dice.chance(0.2)) {
         log.accept("fault: reboot " + victims);
-        victims.forEach(host -> host.machine().crash());
+        victims.forEach(host -> host.machine().powerOff());
         victims.forEach(pool::start);
       }
       world.runForMs(dice.logBetween(1, 10_000));
@@ -235,7 +318,11 @@ final class LongRuns {
     strike.undo().run();
   }
 
-  void awaitResults() {
+  private Stream<RunHandle> keptEnds() {
+  return pool.hosts().stream().flatMap(host -> host.machine().keptEnds().stream());
+}
+
+void awaitResults() {
     PROGRESS.require(
         pool.await(() -> stories.stream().allMatch(TaskStory::over), DRAIN_MS),
         "long tasks have no result: %s",
@@ -244,7 +331,9 @@ final class LongRuns {
         pool.await(() -> stories.stream().noneMatch(runs::isHeld), BRIEF_MS),
         "runs that were given up are kept frozen: %s",
         stories.stream().filter(runs::isHeld).toList());
-    for (TaskStory story : survivors) {
+    Set<RunHandle> ended = keptEnds().collect(Collectors.toSet());
+RECOVERY.require(pool.await(() -> keptEnds().noneMatch(ended::contains), BRIEF_MS), "runs that have ended are kept");
+for (TaskStory story : survivors) {
       Task task = requireNonNull(story.outcome());
       PROGRESS.require(
           task.state() == Task.State.SUCCEEDED && task.attempts() == 1,

@@ -114,6 +114,21 @@ record PlannedStops(
     return "rolled the pool by " + request;
   }
 
+  /** Restarts these peers of a calm pool, however long their tasks make that take. */
+  void restart(List<SimulatedHost> hosts, long withinMs) {
+    List<Peer> before = hosts.stream().map(SimulatedHost::peer).toList();
+    send(
+        Action.RESTART,
+        StopRequest.of(hosts.stream().map(SimulatedHost::name).toArray(String[]::new))
+            .withPercent(100));
+    BooleanSupplier done =
+        () -> !anyPlanned() && hosts.stream().map(SimulatedHost::peer).noneMatch(before::contains);
+    if (!pool.await(done, READ_THE_STATUS_AFTER_MS)) {
+      operator.forgetDisksThatHoldAStop();
+    }
+    Promise.PROGRESS.require(pool.await(done, withinMs), "the restart of %s does not end", hosts);
+  }
+
   /** Stops a calm pool, loses as many disks as a power cut could spare, and starts it again. */
   String stopPool() {
     stopAll();

@@ -240,7 +240,8 @@ public final class Trial {
     if (scenario.encoded()) {
       world.network().encodeWith(Wire.CODEC);
     }
-    scenario.peers().forEach(pool::add);
+    pool.forEveryHost(host -> host.machine().commands().keepsRuns = LongRuns.keepsRunsIn(seed));
+scenario.peers().forEach(pool::add);
     if (fleet != null) {
       fleet.rent();
     }
@@ -342,8 +343,11 @@ public final class Trial {
     if (parks) {
       longRuns.drawPatience(admin);
     }
+    boolean keeps = LongRuns.keepsRunsIn(seed);
     longRuns.begin();
-    if (parks && own.chance(0.4)) {
+    if (parks && keeps && own.chance(0.8)) {
+      longRuns.restartPeers(stops);
+    } else if (parks && own.chance(0.4)) {
       longRuns.silenceBriefly();
     } else if (own.chance(0.25)) {
       longRuns.cutOffForLong(adoptions);

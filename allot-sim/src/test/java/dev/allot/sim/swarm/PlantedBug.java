@@ -126,7 +126,30 @@ enum PlantedBug {
       startHeld();
       boolean refusedLately""",
       Promise.ONE_RESULT),
-  START_A_REPEATED_ASSIGNMENT(
+  ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN(
+      "shard/claim/Adoptions",
+      "return Claim.Heir.PRESENT;",
+      "return Claim.Heir.UNKNOWN;",
+      Promise.PROGRESS),
+  TAKE_A_RESTART_FOR_A_STOP(
+      "shard/claim/Adoptions", "return restarts ?", "return false ?", Promise.PROGRESS),
+  END_KEPT_RUNS_AT_A_RESTART(
+      "worker/Orphans", "runs.removeIf(run -> run.run().outlivesProcess());", "", Promise.PROGRESS),
+  RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT(
+      "worker/Worker", "&& execution.run().outlivesProcess()", "", Promise.PROGRESS),
+  SAVE_NO_OUTCOME(
+      "worker/KeptRuns", "handle.saveOutcome(Codec.PLAIN.encode(outcome));", "", Promise.PROGRESS),
+  CHARGE_FOR_THE_PEERS_ABSENCE(
+      "worker/Execution",
+      "progress, saved.ranOnMicros());",
+      "progress, saved.ranOnMicros() + saved.stoodMicros());",
+      Promise.CONSERVATION),
+  BEGIN_A_STEP_DURING_A_RESTART("worker/KeptRuns", "handle.seal(wanted)", "handle.seal(false)", Promise.PROGRESS),
+KILL_KEPT_RUNS_TOO_SOON("worker/KeptRuns", "tree.lostAfterMsOf(lane) + REMOVAL_MS", "0", Promise.PROGRESS),
+EXPECT_AN_HEIR_OF_ANY_RESTART("shard/claim/Adoptions", "&& peer.plannedStop().leavesRuns() != null", "", Promise.RECOVERY),
+TAKE_SILENCE_FOR_AN_HEIR("shard/claim/Adoptions", "if (successorOf(claim) != null) {", "if (true) {", Promise.RECOVERY),
+KEEP_A_RECORDED_OUTCOME("worker/Worker", "kept.release(link.shard, claim);", "", Promise.RECOVERY),
+START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
       "worker/ShardLink", "abandoned.add(claim);", "", Promise.ONE_RESULT),
@@ -309,7 +332,14 @@ enum PlantedBug {
           WAIT_FOR_EVER,
           TRIM_WHAT_THE_ABSENT_NEED ->
           RepairEnding.ABSENCE.drawnBy(seed);
-      default -> true;
+      case ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN,
+          TAKE_A_RESTART_FOR_A_STOP,
+          END_KEPT_RUNS_AT_A_RESTART,
+          RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT,
+          SAVE_NO_OUTCOME, BEGIN_A_STEP_DURING_A_RESTART, KILL_KEPT_RUNS_TOO_SOON, KEEP_A_RECORDED_OUTCOME, CHARGE_FOR_THE_PEERS_ABSENCE ->
+          LongRuns.drawnBy(seed) && LongRuns.keepsRunsIn(seed);
+case EXPECT_AN_HEIR_OF_ANY_RESTART -> !LongRuns.keepsRunsIn(seed);
+ default -> true;
     };
   }
 }
