@@ -8,50 +8,75 @@ A task died with its peer. So a crash cost all of a machine's work, and `allot r
 
 ## The design
 
-It is on only with `--keep-tasks TIME`; "What is next" says why.
-
 1. When a run is 4 s old, the worker saves its claim and clock in a file in memory (`KeptRuns`, `RunSlots`), and saves the clock again at each change. The runner forks a **holder**, a proxy that keeps the run's descriptors open and gives copies to whoever calls at its socket. Brief tasks pay nothing.
-2. When the peer ends, the janitor freezes all cells at once, stamps the time, and keeps a **vigil** for as long as any holder lives, up to `TIME`.
+2. When the peer ends, the janitor freezes all cells at once, stamps the time, and keeps a **vigil** while any holder lives. It lasts for the longest `lost_after` of the kept runs and 30 s, after which no shard would grant them. So there is no option to set.
 3. Before it knocks, the next process calls at each socket (`RunSearch`). It takes the cells from the old janitor, freezes each kept one by itself, kills the others, and starts its own janitor and zygote on the same cgroups and folder.
 4. At its first view the worker makes orphans of them, and asks to adopt them as ever.
-5. The shard parks a claim of a few seconds if its worker's successor has joined already, or if the worker left for a restart (`Claim.Heir`).
+5. The shard parks a claim of a few seconds if its worker's successor has joined already, or if the worker left for a restart and said that it leaves runs (`Claim.Heir`, `PlannedStop.leavesRuns`).
 
 The kernel counts the references. A zygote ends when its connection closes, and its cells die with it. Only holders have an old zygote's connection, and they are children of the present one. So an old zygote lasts exactly as long as its last kept cell, and no cell outlives the janitor that holds its lease. The launcher's machine code has not changed.
 
 | Rule | The hole that it closes | What catches its removal |
 | --- | --- | --- |
 | A successor is asked about young runs too. | A crash would repeat every run of under a minute. | `ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN` |
+| Without a known heir, a young run is not waited for. | Brief tasks of a dead machine would run again late. | `TAKE_SILENCE_FOR_AN_HEIR`, `EXPECT_AN_HEIR_OF_ANY_RESTART` |
 | A restart is no stop. | The shard would give up the runs that the peer has left on purpose. | `TAKE_A_RESTART_FOR_A_STOP`, `END_KEPT_RUNS_AT_A_RESTART` |
-| A restart waits for each run that is not kept. | It would kill young runs, and those with steps. | `RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT` |
-| The outcome is kept until it is recorded. | A run that ended just before the exit would run again. | `SAVE_NO_OUTCOME` |
-| The clock stands from the janitor's stamp. | The absence would be charged, and count toward the time limit. | `CHARGE_FOR_THE_PEERS_ABSENCE` |
-| A run that was told to end is not kept. | Its heir would take that end for the command's own. | `aRunThatWasToldToEndIsNotTakenOver` |
+| A restart waits for each run that is not kept. | It would kill young runs, and those in a step. | `RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT` |
+| Runs are sealed before the last look, so `srun` waits in the socket's queue. | A step could begin after the peer has resigned. | `BEGIN_A_STEP_DURING_A_RESTART` |
+| The outcome is kept until it is recorded, and no longer. | A run that ended just before the exit would run again. | `SAVE_NO_OUTCOME`, `KEEP_A_RECORDED_OUTCOME` |
+| The vigil outlasts the shard's wait. | The janitor would kill what the pool still waits for. | `KILL_KEPT_RUNS_TOO_SOON` |
+| The clock stands from the janitor's stamp. | The absence would be charged, and count toward the time limit. | `CHARGE_FOR_THE_PEERS_ABSENCE`; `SAVE_NO_CLOCK` and `RUN_ON_AFTER_A_CRASH` in `model/adopt.pml` |
+| A run that was told to end is not kept. | Its heir would take that end for the command's own. | `aRunThatWasToldToEndIsNotTakenOver`, and the model |
 | A SIGKILL in the absence is no result. | A service manager's kill would read as the task's failure. | `tasks-end-without-a-peer` |
 | Output leaves the pipe by `splice`, into a held file at its offset in the stream. | A crash between a read and its write would lose bytes. | `KeptOutputTest` |
-| The run is marked while a cell's reply is read. | The cell tells of the end once, so a successor would wait for ever. | Nothing yet |
 
-## What works
+## A crash at any moment
 
-All real peers ran as root, on four busy cores of one host, with the controllers of cgroup v1 and the freezer of v2.
+The first version left four windows. Each is closed by making one step atomic in the kernel, and has a test in `KeptRunTest` or `KeptOutputTest`.
+
+| Window | Harm | Now |
+| --- | --- | --- |
+| A spill file was emptied, and the mark not yet moved. | If the cell spilled as much again, that output was lost. | The peer's lock belongs to the open file, which the holder shares. It outlasts the crash, so the file stays empty. |
+| `srun` called between the peer's death and the freeze. | The step failed, in a job that went on. | The holder has the listener, so the call waits for the successor. The run is marked busy before an accept. |
+| A successor died between its claim and its holders. | Frozen cells had no deadline, or its own janitor wiped them. | Two locks on a file in memory, in place of a link on the disk. The last janitor out cleans up (`model/vigil.pml`). |
+| From the cell's word of the end until the outcome. That is a second for a long task, and minutes while files are stored. | A finished task ran again. | The reply is peeked at and saved before it is taken. The judged end is saved before the cell is cleared. |
+
+For the last, keeping the cell until the outcome was saved would have needed no further record. But the slot's next task would then miss a warm interpreter, and its lane's leftovers would be counted late.
+
+## Under systemd
+
+With cgroup v2, systemd 252 cannot start a process in a unit whose children have controllers. Taking the controllers away would lose the cells' memory counts.
+
+| Option | Why not |
+| --- | --- |
+| `DelegateSubgroup` | It needs systemd 254. Debian 12 and RHEL 9 have 252. |
+| A supervisor as the unit's main process | A kill of `MainPID` would end all tasks, and exit code 76 would mean nothing. |
+| The peer moves into a second unit | Its log would go under that unit's name. |
+| A second unit with `PartOf` or `StopPropagatedFrom` the first | As we read systemd's rules, an automatic restart passes through both. |
+
+So `allot-tasks.service` holds the cells and the launcher's processes, and `StopWhenUnneeded` ends it once the peer's unit stays down. Both lie in one slice, so that they weigh together against other services as before. A mistake in the options is the likeliest failure of a roll, and leaves the unit down, so it pins the second unit for five minutes.
+
+`Surroundings` tells where keeping cannot work. It climbs through parents that are shells or have one child. If that reaches systemd from a service with no second unit, or the top of a PID namespace, the peer keeps nothing. It can be fooled by a container whose entry point is neither a shell nor a known init, has other children, and exits with the peer.
+
+## What two builds must agree on
+
+`formats/` describes the records. `KeptLayoutTest` pins the slots, the order of a holder's descriptors, the vigil's file, and what an old `srun` program expects. `KeptRunTest` pins the places in a cell's replies, which are also compared at recovery.
+
+## What was measured
+
+The real peers ran as root, on four busy cores, with the controllers of cgroup v1 and the freezer of v2.
 
 | Trial | Result |
 | --- | --- |
 | `tasks-outlive-crashes`: five kills of a worker | Four tasks kept their process, output, collected file, memory limit and exit code. |
-| By hand: a pause, then four kills | A spill of 4.8 MB and a `logs -f` of it were whole. A task that ended in the pause kept its code and 2 MB of output. A time limit of 40 s was charged 40.006 s across 30 s of absence. An `sbatch` job kept its output file and then ran a step. `exec` and a cancel worked afterwards, and the pool key stayed hidden. |
-| `tasks-outlive-a-roll`: three stable peers and two workers, with 40 endless tasks | 59 s and 46 s in two runs, and no task started twice. Both sides were the same build. |
-| `kept-tasks-end-with-their-peer` | A dead peer's tasks stood still, and were killed after `TIME`. Neither that nor SIGTERM left a process. |
-| A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under three minutes, and no task started twice, when runs were still kept from 5 s. A real one of that size has not been run. |
-| The six planted bugs | Each was caught by seed 60, while runs were still kept from 5 s and not 4. The first draw restarted any busy peer once; by seed 150 it had caught one, missed two, and was stopped. It now restarts the peers of young commands, three times. |
-
-`tasks-end-without-a-peer` passes too. So do the static checks, the tests of formats and layers, the stories of kept runs and of adoption, and 40 swarm seeds, of which 20 keep runs. The last mend of `Supervision` came after the static checks and after `tasks-outlive-crashes`; the other three scenarios ran on it.
-
-These have not been run on this change: the other stories, among them those of stops and rolls, the other planted bugs, the older scenarios of the black box but one, and 34 of the 46 test classes of `allot-exec`, but for those of output. Run `.ci/run` first.
+| A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under ten minutes, and no task started twice. |
+| `model/adopt.pml`, with crashes | It holds in 13.8 million states, and each of its 13 planted bugs is found. |
 
 ## Options
 
 Only the choice was built. The others were weighed against the code.
 
-**Freezing at once, or running on to the lease's end.** A dead peer could be treated as a stalled one, so that tasks lose no time in a quick restart. But the successor must freeze them anyway before it knocks, the young cells would have to be told from the kept ones by the janitor, which cannot decide anything, and limits would go unwatched. Freezing at once makes the charge exact by one time stamp. The price is that tasks stand for the whole absence: 5 to 9 s in the roll below.
+**Freezing at once, or running on to the lease's end.** A dead peer could be treated as a stalled one, so that tasks lose no time in a quick restart. But the successor must freeze them anyway before it knocks, the young cells would have to be told from the kept ones by the janitor, which cannot decide anything, and limits would go unwatched. Freezing at once makes the charge exact by one time stamp. The price is that tasks stand for the whole absence: 5 to 9 s in a roll.
 
 **A holder for each run, or the janitor holding all.** A proxy has no table and cannot add, so a janitor could not keep a changing set of descriptors. A holder is a loop of three system calls, in a few pages.
 
@@ -71,26 +96,17 @@ The first roll of real peers repeated 4 of 40 tasks, though the simulator's had 
 
 A kill in the absence was first known by the run's ending before its first thaw. But a killed shell's children outlast it, so the run was thawed and failed with 137. The cell's own time of the main process's end now decides. Reading that code also showed that a run which was adopted before its thread first looked would never have been thawed.
 
-The black box took a kill for the end of every run on that host, and paired a pause with its end only within one incarnation. `no_process_outlives` now excuses the recorded attempt of an adopted run on a peer with the option, and `Peer.logged_runs` follows a run from one incarnation to the next.
+A successor replaced the blank file that covers secrets. Nothing can be mounted over a deleted file, so a kept cell could not be covered again, and its task failed.
 
-## What is next
+The first version put each kept stream in a file, however short. A lane of five-second tasks would have pushed its own long outputs out of the archive within hours. A short stream now stays in the held file in memory. That version also never reused a kept run's cell, which would have cost every Python task of over 4 s its warm interpreter.
 
-1. **The systemd unit,** which is why the option is off. With cgroup v2, systemd 252 cannot start a process in a unit whose children have controllers, so `ExecStopPost` kills the cells. Taking the controllers away instead would lose the cells' memory counts. The cells need a second, delegated unit that stays up through automatic restarts and stops with the first, or else `DelegateSubgroup` of systemd 254. Nothing here has run under systemd, or on a host with only cgroup v2. Then the unit should give the option.
-2. **Steps and entered commands.** Their ranks' pipes and `srun`'s connection live in the peer, so one call bars a run for good. Most Slurm sites' long jobs use `srun`. A run whose entered commands have all ended could be kept again with little work.
-3. **Images and fork servers.** An image needs only its lease taken again before the cache is trimmed.
-4. **Two different builds.** The records are in `formats/`, but no test pins `RunSlots`, the order of a holder's descriptors, or the fixed places in `Spawn`'s replies, of which only the last is checked at recovery. No roll between two builds has been run.
-5. **Young cells** stay frozen, and are not killed, until the successor comes or the vigil ends.
-6. A kept cell loses its `PidRange` lock and its `KillOrder`, and each recovery stacks its covers once more. Each restart leaves two small files until the launcher closes.
-7. Three narrow windows. A crash just after a spill file is emptied, if the cell then spills as much again, loses that much output. An `srun` that starts between the peer's death and the freeze fails in a job that goes on. A successor that dies between its claim and its own holders leaves frozen cells with no deadline, until the next process comes.
-8. Parking frees a capped lane's permits, so in a roll its waiting tasks pass the kept ones, which then wait frozen for room.
-9. `model/adopt.pml` has no crash that keeps a run. A peer that is not root is untried, and the cost of the `splice` is not measured.
+`no_process_outlives` and `AdoptionCheck` were loosened at first. The former now demands silence from a peer's death until a later process logs that the run goes on. The latter checks each heir that a shard names against the views.
 
-One change holds without the option. The tasks that `allot restart --task-wait` has ended are parked until the peer is back, or for `lost_after`, since the shard cannot tell whether a peer keeps runs.
+## What is open
 
-## Text for the release
-
-For the changelog: With `allot peer --keep-tasks 30m`, a task that has run for five seconds outlives a crash or a restart of its peer, and `allot restart` does not wait for it. [Machines and zones](../docs/machines.md#keeping-tasks-across-a-restart) says where that works.
-
-For the known issues: `--keep-tasks` does not work under the shipped unit on a host with only cgroup v2, nor in a container. Tasks in images or warm interpreters, and those that `srun` or `allot exec` has entered, still end with their peer.
-
-For the journal's index: Tasks outlive their peer's process: holders, the janitor's vigil, and when a shard waits for a young run.
+1. **A job in an `srun` step** ends with a crash, and a restart waits for a moment between steps. The ranks' output passes through the peer's memory. A step of one rank could write to `srun`'s own pipes, and its keeper's replies could be saved as a cell's are.
+2. **`systemctl restart`** sends SIGTERM, and so ends tasks as a stop does.
+3. **Young cells** stay frozen, and are not killed, until the successor comes or the vigil ends.
+4. Parking frees a capped lane's permits, so in a roll its waiting tasks pass the kept ones, which then wait frozen for room.
+5. A crash in the second after a task has exited with 129, 137 or 143 runs it again, as that may have been its machine's end.
+6. Each recovery stacks a cell's covers once more. A peer that is not root is untried.
