@@ -47,7 +47,10 @@ def task_outlives_its_peer(s: Sample) -> None:
 
 @breaks("no_process_outlives")
 def kept_task_runs_before_its_adoption(s: Sample) -> None:
-    task_outlives_its_peer(s)
+    s.mark("kill", 10, host="peer2")
+    s.effect("start", 2, 1, "peer2", 9)
+    s.effect("beat", 2, 1, "peer2", 12.5)
+    s.run(2, "a", 51, 52, attempt=2)
     s.events.append(Pause("t2", 1, "p2", 10, 14))
 
 

@@ -223,10 +223,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       log.say("this peer cannot run commands yet: " + e);
     }
     Launcher owner = made;
-    found = search.moveTo(made == null ? null : made.cellMaker());
     if (made == null) {
-      left.vigil().close();
-    }
+ // Its janitor then cleans up after them.
+ left.vigil().close(); }
+ found = search.moveTo(made == null ? null : made.cellMaker());
     recovered.set(
         found.stream()
             .<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner)))
