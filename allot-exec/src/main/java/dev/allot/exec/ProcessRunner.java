@@ -224,9 +224,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     Launcher owner = made;
     if (made == null) {
- // Its janitor then cleans up after them.
- left.vigil().close(); }
- found = search.moveTo(made == null ? null : made.cellMaker());
+      // Its janitor then cleans up after them.
+      left.vigil().close();
+    }
+    found = search.moveTo(made == null ? null : made.cellMaker());
     recovered.set(
         found.stream()
             .<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner)))

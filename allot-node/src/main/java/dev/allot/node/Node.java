@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final Departure departure;
   private Runnable expectEnd = () -> {};
-private Runnable leaveRuns = () -> {};
+  private Runnable leaveRuns = () -> {};
 
   /** Runs a peer until it has left the pool, after a drain or SIGTERM. */
   public static void run(NodeConfig config) throws IOException {
@@ -104,7 +104,9 @@ private Runnable leaveRuns = () -> {};
     this.log = log;
     try {
       departure = start(config, faults, crash);
-    } catch (IOException | RuntimeException e) { leaveRuns.run(); close();
+    } catch (IOException | RuntimeException e) {
+      leaveRuns.run();
+      close();
       throw e;
     }
   }
@@ -145,7 +147,12 @@ private Runnable leaveRuns = () -> {};
     // A start that fails, as for a port that is still taken, must leave them to the next.
     leaveRuns = runner.hasRecovered() ? runner::leaveRuns : leaveRuns;
     runner.useImages(
-        own(new PeerImages(config.images(), config.execConfig().folder().resolve("images"), imagesInUse, log)));
+        own(
+            new PeerImages(
+                config.images(),
+                config.execConfig().folder().resolve("images"),
+                imagesInUse,
+                log)));
     if (config.healthCheck() != null) {
       runner.useHealthCheck(config.healthCheck());
     }

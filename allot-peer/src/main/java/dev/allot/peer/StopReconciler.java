@@ -75,7 +75,9 @@ final class StopReconciler {
     return stop.granted();
   }
 
-  boolean leavesRuns() { return stop.leavesRuns() != null; }
+  boolean leavesRuns() {
+    return stop.leavesRuns() != null;
+  }
 
   /** An operator on its machine may reach no other peer, so it stays to say that it has left. */
   void depart() {
@@ -105,7 +107,9 @@ final class StopReconciler {
     holder = self;
     if (!stop.granted() && (before.granted() || before.epoch() != stop.epoch())) {
       requireNonNull(present.get().duties()).worker.keepTasks();
-requireNonNull(present.get().duties()).worker.sealKeptRuns(false); } if (stop.hasTurn() && (!before.hasTurn() || before.epoch() != stop.epoch())) {
+      requireNonNull(present.get().duties()).worker.sealKeptRuns(false);
+    }
+    if (stop.hasTurn() && (!before.hasTurn() || before.epoch() != stop.epoch())) {
       turnAtMs = world.loop().nowMs();
       world.trace().log("it is this peer's turn to stop: finishing tasks");
     }
@@ -164,7 +168,7 @@ requireNonNull(present.get().duties()).worker.sealKeptRuns(false); } if (stop.ha
     long waitedMs = world.loop().nowMs() - turnAtMs;
     boolean overdue = taskWaitIsOver();
     boolean done = mayLeaveRuns(worker) ? worker.idleButForKeptRuns(true) : worker.idle();
-boolean ready = done && (overdue || !world.runner().outputAwaited());
+    boolean ready = done && (overdue || !world.runner().outputAwaited());
     if (overdue && stop.is(Kind.POOL)) {
       worker.interruptTasks(graceMs, false);
     } else if (overdue) {
@@ -172,7 +176,9 @@ boolean ready = done && (overdue || !world.runner().outputAwaited());
       ready = true;
     }
     if (ready && (waitedMs >= NOTICE_MS || stop.is(Kind.POOL))) {
-      life.membership.propose(new StopAmendment.ReadyToStop(stop.epoch(), life.context.self(), mayLeaveRuns(worker) ? true : null));
+      life.membership.propose(
+          new StopAmendment.ReadyToStop(
+              stop.epoch(), life.context.self(), mayLeaveRuns(worker) ? true : null));
     }
   }
 
@@ -181,10 +187,9 @@ boolean ready = done && (overdue || !world.runner().outputAwaited());
     return limitMs != null && world.loop().nowMs() - turnAtMs >= limitMs;
   }
 
-  private boolean mayLeaveRuns(Worker worker) { return stop.is(Kind.RESTART) && worker.keepsRuns();
+  private boolean mayLeaveRuns(Worker worker) {
+    return stop.is(Kind.RESTART) && worker.keepsRuns();
   }
-
-  
 
   private void handOver(Incarnation life, Duties duties) {
     Worker worker = duties.worker;

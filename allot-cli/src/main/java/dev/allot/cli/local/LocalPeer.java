@@ -1,11 +1,11 @@
 package dev.allot.cli.local;
 
-import dev.allot.exec.cell.CellMaker;
-import java.io.File;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import dev.allot.exec.cell.CellMaker;
 import dev.allot.node.disk.StoppedFolder;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
@@ -175,11 +175,12 @@ public final class LocalPeer {
   }
 
   /** Has a killed peer's janitor remove its cells, which must not meet another's deleting. */
-boolean cleanUp() {
-  File[] left = dataDir().resolve("tasks").toFile().listFiles((_, name) -> name.contains("cells"));
-  for (File cells : left == null ? new File[0] : left) {
-    var _ = new File(cells, CellMaker.AWAITED).delete();
-  }
+  boolean cleanUp() {
+    File[] left =
+        dataDir().resolve("tasks").toFile().listFiles((_, name) -> name.contains("cells"));
+    for (File cells : left == null ? new File[0] : left) {
+      var _ = new File(cells, CellMaker.AWAITED).delete();
+    }
     return left == null || left.length == 0;
   }
 

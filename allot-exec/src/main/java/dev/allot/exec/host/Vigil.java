@@ -1,5 +1,6 @@
 package dev.allot.exec.host;
 
+import dev.allot.api.Since;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
@@ -74,6 +75,7 @@ public record Vigil(Descriptor file) implements AutoCloseable {
     return read(FROZEN_AT);
   }
 
+  @Since(7)
   private static ByteBuffer time(Duration time) {
     ByteBuffer bytes = ByteBuffer.allocate(TIME_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     return bytes.putLong(time.getSeconds()).putLong(time.getNano()).flip();

@@ -66,8 +66,10 @@ public final class OutputPipe implements AutoCloseable {
       if (transit.position() != SHORT) {
         log.reopen();
       }
-      for (ByteBuffer piece; (piece = transit.readAt(log.totalBytes())).hasRemaining(); ) {
+      ByteBuffer piece = transit.readAt(log.totalBytes());
+      while (piece.hasRemaining()) {
         var _ = log.append(piece);
+        piece = transit.readAt(log.totalBytes());
       }
     }
   }

@@ -100,11 +100,13 @@ class KeptRunTest extends RunnerCase {
   }
 
   @Test
-void aCellKeepsThePlacesInItsReplies() throws Exception {
-  crash(Kind.PLAIN, LONG_MS, ": >ready; " + AWAIT_GO);
-  var search = new RunSearch(folder.resolve("pool/peer/data/tasks"), Runnable::run, new Log(_ -> {}));
-  List<Integer> places = search.runs.getFirst().parts().spawn().places();
-  requireNonNull(search.inherited()).vigil().close(); var _ = search.moveTo(null);
+  void aCellKeepsThePlacesInItsReplies() throws Exception {
+    crash(Kind.PLAIN, LONG_MS, ": >ready; " + AWAIT_GO);
+    var search =
+        new RunSearch(folder.resolve("pool/peer/data/tasks"), Runnable::run, new Log(_ -> {}));
+    List<Integer> places = search.runs.getFirst().parts().spawn().places();
+    requireNonNull(search.inherited()).vigil().close();
+    var _ = search.moveTo(null);
 
     // See KeptLayoutTest.
     assertThat(places)

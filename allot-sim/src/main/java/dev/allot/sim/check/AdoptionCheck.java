@@ -1,29 +1,30 @@
 package dev.allot.sim.check;
 
-import dev.allot.membership.message.MembershipFact;
-import dev.allot.view.PlannedStop;
-import dev.allot.view.Member;
-import dev.allot.view.AgreedView;
-import com.google.common.collect.Sets;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.allot.sim.check.Promise.CONSERVATION;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.allot.env.PeerId;
+import dev.allot.membership.message.MembershipFact;
 import dev.allot.shard.ShardFacts;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.task.TaskId;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.AgreedView;
+import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.worker.Adopted;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Holds what heirs believe to what shards have committed, and tells the runs' check of it. */
 public final class AdoptionCheck implements Observer {
@@ -41,14 +42,15 @@ public final class AdoptionCheck implements Observer {
   private final Map<Grant, Claim> committed = new HashMap<>();
 
   /** Those that were asked to restart. */
-private final Set<PeerId> restarting = new HashSet<>();
+  private final Set<PeerId> restarting = new HashSet<>();
 
-/** The incarnations that each disk, and each node, has had. */
-private final SetMultimap<Object, PeerId> lives = HashMultimap.create();
-private final Set<PeerId> keepingNothing = new HashSet<>();
-private long notedEpoch;
+  /** The incarnations that each disk, and each node, has had. */
+  private final SetMultimap<Object, PeerId> lives = HashMultimap.create();
 
-private record Grant(int shard, long claim, PeerId heir) {}
+  private final Set<PeerId> keepingNothing = new HashSet<>();
+  private long notedEpoch;
+
+  private record Grant(int shard, long claim, PeerId heir) {}
 
   public AdoptionCheck(RunCheck runs) {
     this.runs = runs;
@@ -60,7 +62,7 @@ private record Grant(int shard, long claim, PeerId heir) {}
       case ShardFacts.Opened opened -> note(opened.shard(), opened.state());
       case ShardFacts.Committed batch -> note(batch.shard(), batch.changes());
       case MembershipFact.ViewInstalled(AgreedView view) -> note(machine, peer, view);
-case Adopted(int shard, long number) -> {
+      case Adopted(int shard, long number) -> {
         Claim claim = committed.get(new Grant(shard, number, peer));
         CONSERVATION.require(
             claim != null, "%s adopts claim %d with no committed escrow", machine, number);
@@ -87,40 +89,43 @@ case Adopted(int shard, long number) -> {
   }
 
   private void note(Machine machine, PeerId peer, AgreedView view) {
-  if (!machine.commands().keepsRuns) {
-    keepingNothing.add(peer);
-  }
-  if (view.epoch() != notedEpoch) {
-    notedEpoch = view.epoch();
-    for (Member member : view.members()) {
-      lives.put(member.disk(), member.id());
-      lives.put(member.node(), member.id());
+    if (!machine.commands().keepsRuns) {
+      keepingNothing.add(peer);
     }
-    Stream.concat(view.members().stream(), view.away().stream())
-        .filter(member -> member.plannedStop().is(PlannedStop.Kind.RESTART))
-        .forEach(member -> restarting.add(member.id()));
+    if (view.epoch() != notedEpoch) {
+      notedEpoch = view.epoch();
+      for (Member member : view.members()) {
+        lives.put(member.disk(), member.id());
+        lives.put(Optional.ofNullable(member.node()), member.id());
+      }
+      Stream.concat(view.members().stream(), view.away().stream())
+          .filter(member -> member.plannedStop().is(PlannedStop.Kind.RESTART))
+          .forEach(member -> restarting.add(member.id()));
+    }
   }
-}
 
-/** Only an heir lets a run of under a minute be waited for, so the shard's word is not taken. */
-private boolean isTrue(Claim.Heir heir, Claim claim) {
-  Claim.Custody custody = requireNonNull(claim.custody());
-  Set<PeerId> all = Sets.union(lives.get(custody.disk()), lives.get(custody.node()));
-  return switch (heir) {
-    case UNKNOWN -> true;
-    case PRESENT -> all.stream().anyMatch(life -> !life.equals(claim.worker()));
-    case EXPECTED -> all.stream().anyMatch(life -> restarting.contains(life) && !keepingNothing.contains(life));
-  };
-}
+  /** Only an heir lets a run of under a minute be waited for, so the shard's word is not taken. */
+  private boolean isTrue(Claim.Heir heir, Claim claim) {
+    Claim.Custody custody = requireNonNull(claim.custody());
+    Set<PeerId> all =
+        Sets.union(lives.get(custody.disk()), lives.get(Optional.ofNullable(custody.node())));
+    return switch (heir) {
+      case UNKNOWN -> true;
+      case PRESENT -> all.stream().anyMatch(life -> !life.equals(claim.worker()));
+      case EXPECTED ->
+          all.stream()
+              .anyMatch(life -> restarting.contains(life) && !keepingNothing.contains(life));
+    };
+  }
 
-private void note(int shard, ShardRecord changes) {
+  private void note(int shard, ShardRecord changes) {
     changes.closedClaims().forEach(task -> parked.remove(new TaskId(shard, task).toString()));
     for (Claim claim : changes.claims()) {
       Claim.Absence absence = claim.absence();
       parked.compute(new TaskId(shard, claim.task()).toString(), (_, _) -> absence);
       if (absence != null) {
         RECOVERY.require(isTrue(absence.heir(), claim), "no such heir is known: %s", claim);
-long leastMs = absence.heir() == Claim.Heir.UNKNOWN ? MINUTE_MS : KEPT_AFTER_MS;
+        long leastMs = absence.heir() == Claim.Heir.UNKNOWN ? MINUTE_MS : KEPT_AFTER_MS;
         RECOVERY.require(absence.ranMs() >= leastMs, "a brief run is waited for: %s", claim);
       } else if (claim.wasAdopted()) {
         committed.putIfAbsent(

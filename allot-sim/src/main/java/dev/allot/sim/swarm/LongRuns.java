@@ -1,7 +1,5 @@
 package dev.allot.sim.swarm;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static dev.allot.sim.check.Promise.PROGRESS;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
@@ -26,8 +24,10 @@ import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Fills a pool with tasks that are worth waiting for, and then silences their workers. */
@@ -36,7 +36,7 @@ final class LongRuns {
   private static final long WORTH_A_WAIT_MS = 61_000;
   private static final long KEPT_AFTER_MS = 5_000;
   private static final String STEPPING = "stepping";
-private static final int MOST_IN_A_LANE = 12;
+  private static final int MOST_IN_A_LANE = 12;
 
   /** The brief silences end well within this time. */
   private static final long BRIEF_MS = 120_000;
@@ -134,7 +134,8 @@ private static final int MOST_IN_A_LANE = 12;
               }
               boolean kept =
                   ageMs >= KEPT_AFTER_MS
-                      && story.request().command() != null && !story.request().command().contains(STEPPING)
+                      && story.request().command() != null
+                      && !story.request().command().contains(STEPPING)
                       && lostAfterMs(story) >= BRIEF_MS;
               if (!planned && !kept) {
                 cutShort.add(story);
@@ -319,10 +320,10 @@ private static final int MOST_IN_A_LANE = 12;
   }
 
   private Stream<RunHandle> keptEnds() {
-  return pool.hosts().stream().flatMap(host -> host.machine().keptEnds().stream());
-}
+    return pool.hosts().stream().flatMap(host -> host.machine().keptEnds().stream());
+  }
 
-void awaitResults() {
+  void awaitResults() {
     PROGRESS.require(
         pool.await(() -> stories.stream().allMatch(TaskStory::over), DRAIN_MS),
         "long tasks have no result: %s",
@@ -332,8 +333,10 @@ void awaitResults() {
         "runs that were given up are kept frozen: %s",
         stories.stream().filter(runs::isHeld).toList());
     Set<RunHandle> ended = keptEnds().collect(Collectors.toSet());
-RECOVERY.require(pool.await(() -> keptEnds().noneMatch(ended::contains), BRIEF_MS), "runs that have ended are kept");
-for (TaskStory story : survivors) {
+    RECOVERY.require(
+        pool.await(() -> keptEnds().noneMatch(ended::contains), BRIEF_MS),
+        "runs that have ended are kept");
+    for (TaskStory story : survivors) {
       Task task = requireNonNull(story.outcome());
       PROGRESS.require(
           task.state() == Task.State.SUCCEEDED && task.attempts() == 1,

@@ -241,7 +241,7 @@ public final class Trial {
       world.network().encodeWith(Wire.CODEC);
     }
     pool.forEveryHost(host -> host.machine().commands().keepsRuns = LongRuns.keepsRunsIn(seed));
-scenario.peers().forEach(pool::add);
+    scenario.peers().forEach(pool::add);
     if (fleet != null) {
       fleet.rent();
     }

@@ -149,29 +149,30 @@ class KeptRunsStoriesTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 35, 70, 105})
-void aRestartLeavesAJobBetweenTwoSteps(int phaseMs) {
-  stage = stageOf(lane(1), 5, 1);
-  String id = start(ONCE.toBuilder().needs(null).command(List.of("stepping", "100")).build());
-  stage.world.runForMs(phaseMs);
-  restart(StopRequest.ALL);
+  @ValueSource(ints = {0, 35, 70, 105})
+  void aRestartLeavesAJobBetweenTwoSteps(int phaseMs) {
+    stage = stageOf(lane(1), 5, 1);
+    String id = start(ONCE.toBuilder().needs(null).command(List.of("stepping", "100")).build());
+    stage.world.runForMs(phaseMs);
+    restart(StopRequest.ALL);
 
-  assertSurvives(id);
-  assertThat(resultOf(stage.task(id)).suspendedMs()).isPositive();
-}
+    assertSurvives(id);
+    assertThat(resultOf(stage.task(id)).suspendedMs()).isPositive();
+  }
 
-@Test
-void aPeerThatKeepsNothingIsNotWaitedFor() {
-  worker().machine().commands().keepsRuns = false;
-  worker().setServiceManager(() -> {});
-  String id = start(ONCE);
-  restart(StopRequest.of(worker().name()).withTaskWait(Duration.ZERO));
-  stage.world.runForMs(80_000);
+  @Test
+  void aPeerThatKeepsNothingIsNotWaitedFor() {
+    worker().machine().commands().keepsRuns = false;
+    worker().setServiceManager(() -> {});
+    String id = start(ONCE);
+    restart(StopRequest.of(worker().name()).withTaskWait(Duration.ZERO));
+    stage.world.runForMs(80_000);
 
-  assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
-}
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+  }
 
-@Test void aStopStillWaitsForIt() {
+  @Test
+  void aStopStillWaitsForIt() {
     String id = start(ONCE);
     stage.<Stops>call(
         (api, reply) ->

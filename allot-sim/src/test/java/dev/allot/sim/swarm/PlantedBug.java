@@ -144,12 +144,20 @@ enum PlantedBug {
       "progress, saved.ranOnMicros());",
       "progress, saved.ranOnMicros() + saved.stoodMicros());",
       Promise.CONSERVATION),
-  BEGIN_A_STEP_DURING_A_RESTART("worker/KeptRuns", "handle.seal(wanted)", "handle.seal(false)", Promise.PROGRESS),
-KILL_KEPT_RUNS_TOO_SOON("worker/KeptRuns", "tree.lostAfterMsOf(lane) + REMOVAL_MS", "0", Promise.PROGRESS),
-EXPECT_AN_HEIR_OF_ANY_RESTART("shard/claim/Adoptions", "&& peer.plannedStop().leavesRuns() != null", "", Promise.RECOVERY),
-TAKE_SILENCE_FOR_AN_HEIR("shard/claim/Adoptions", "if (successorOf(claim) != null) {", "if (true) {", Promise.RECOVERY),
-KEEP_A_RECORDED_OUTCOME("worker/Worker", "kept.release(link.shard, claim);", "", Promise.RECOVERY),
-START_A_REPEATED_ASSIGNMENT(
+  BEGIN_A_STEP_DURING_A_RESTART(
+      "worker/KeptRuns", "handle.seal(wanted)", "handle.seal(false)", Promise.PROGRESS),
+  KILL_KEPT_RUNS_TOO_SOON(
+      "worker/KeptRuns", "tree.lostAfterMsOf(lane) + REMOVAL_MS", "0", Promise.PROGRESS),
+  EXPECT_AN_HEIR_OF_ANY_RESTART(
+      "shard/claim/Adoptions", "&& peer.plannedStop().leavesRuns() != null", "", Promise.RECOVERY),
+  TAKE_SILENCE_FOR_AN_HEIR(
+      "shard/claim/Adoptions",
+      "if (successorOf(claim) != null) {",
+      "if (true) {",
+      Promise.RECOVERY),
+  KEEP_A_RECORDED_OUTCOME(
+      "worker/Worker", "kept.release(link.shard, claim);", "", Promise.RECOVERY),
+  START_A_REPEATED_ASSIGNMENT(
       "worker/ShardLink", "claim > highestClaim", "true", Promise.ONE_RESULT),
   FORGET_A_TASK_ENDED_BY_A_SHUTDOWN(
       "worker/ShardLink", "abandoned.add(claim);", "", Promise.ONE_RESULT),
@@ -336,10 +344,14 @@ START_A_REPEATED_ASSIGNMENT(
           TAKE_A_RESTART_FOR_A_STOP,
           END_KEPT_RUNS_AT_A_RESTART,
           RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT,
-          SAVE_NO_OUTCOME, BEGIN_A_STEP_DURING_A_RESTART, KILL_KEPT_RUNS_TOO_SOON, KEEP_A_RECORDED_OUTCOME, CHARGE_FOR_THE_PEERS_ABSENCE ->
+          SAVE_NO_OUTCOME,
+          BEGIN_A_STEP_DURING_A_RESTART,
+          KILL_KEPT_RUNS_TOO_SOON,
+          KEEP_A_RECORDED_OUTCOME,
+          CHARGE_FOR_THE_PEERS_ABSENCE ->
           LongRuns.drawnBy(seed) && LongRuns.keepsRunsIn(seed);
-case EXPECT_AN_HEIR_OF_ANY_RESTART -> !LongRuns.keepsRunsIn(seed);
- default -> true;
+      case EXPECT_AN_HEIR_OF_ANY_RESTART -> !LongRuns.keepsRunsIn(seed);
+      default -> true;
     };
   }
 }
