@@ -1,5 +1,7 @@
 package dev.allot.env;
 
+import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,10 +21,26 @@ public interface Store {
   List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes);
 
   /**
-   * Finds those of these rows that exist, without holding up the loop. None may be written until it
-   * calls back. If the store fails, it never does.
+   * Runs a function of the rows, and of nothing else that changes, without holding up the loop. A
+   * row that is written meanwhile may be found either way. If the store fails, it never calls back.
    */
-  void fetch(List<byte[]> keys, Consumer<List<Row>> onFound);
+  <T> void read(Function<Reader, T> reading, Consumer<T> onRead);
+
+  /** Finds those of these rows that exist, as {@link #read} does. */
+  default void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
+    read(
+        rows -> {
+          List<Row> found = new ArrayList<>(keys.size());
+          for (byte[] key : keys) {
+            byte[] value = rows.get(key);
+            if (value != null) {
+              found.add(new Row(key, value));
+            }
+          }
+          return found;
+        },
+        onFound);
+  }
 
   /** The same rows as {@link #get} or {@link #scan} would find, or null if that needs the disk. */
   @Nullable List<Row> peek(Read read);
@@ -82,6 +100,11 @@ public interface Store {
    * Deletes the store, readable or not. Waiting syncs never call back. The next use starts empty.
    */
   void erase();
+
+  /** Gives a row's value, or null if there is none. */
+  interface Reader {
+    byte @Nullable [] get(byte[] key);
+  }
 
   /** It keeps overwritten rows on the disk, so the store closes one that nobody reads. */
   interface Snapshot {

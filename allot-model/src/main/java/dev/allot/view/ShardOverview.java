@@ -126,6 +126,7 @@ public record ShardOverview(View view) {
   public List<String> absences() {
     return sets()
         .flatMap(set -> set.awaited().stream())
+        .filter(seat -> !(view.trusts(seat.id()) && view.shards().sidelined().contains(seat.id())))
         .collect(Collectors.groupingBy(Seat::disk, TreeMap::new, Collectors.toList()))
         .values()
         .stream()

@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -42,8 +43,8 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer on
   }
 
   @Override
-  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
-    store.fetch(keys, rows -> scope.guard(() -> onFound.accept(rows)).run());
+  public <T> void read(Function<Reader, T> reading, Consumer<T> onRead) {
+    store.read(reading, found -> scope.guard(() -> onRead.accept(found)).run());
   }
 
   @Override

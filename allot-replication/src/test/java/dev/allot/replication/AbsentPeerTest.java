@@ -1,5 +1,7 @@
 package dev.allot.replication;
 
+import dev.allot.replication.storage.StoreKeys;
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
@@ -196,6 +198,61 @@ class AbsentPeerTest implements Observer {
     assertThat(historyBytes).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void aPeerThatIsSidelinedAsSlowKeepsItsCopies(int peers) {
+    ReplicationRig rig = poolWithHistory(peers, 0, 6);
+    List<Set<Long>> before = disksOfEachSet(rig);
+    Machine slow = rig.machinesOf(0).getLast();
+
+    slow.disk().setSlowMs(20_000);
+    rig.loadForMs(50);
+    rig.world().runForMs(6000);
+    rig.loadForMs(100);
+assertThat(rig.machinesOf(0)).doesNotContain(slow);
+    assertThat(new ShardOverview(rig.views().current()).absences()).isEmpty();
+    slow.disk().setSlowMs(0);
+    rig.world().runForMs(90_000);
+
+    rig.awaitHealthy(1000);
+    assertThat(historyBytes).isZero();
+    assertThat(disksOfEachSet(rig)).isEqualTo(before);
+  }
+
+  @Test
+  void aPeerWhoseDiskHangsForGoodIsReplacedInTime() {
+    ReplicationRig rig = poolWithHistory(5, 0, 1);
+    Machine hung = rig.machinesOf(0).getLast();
+    hung.disk().setSlowMs(3_600_000);
+
+    for (long ms = 0; ms < GRACE_MS + 20_000; ms += 5000) {
+      rig.loadForMs(10);
+      rig.world().runForMs(5000);
+    }
+
+    assertThat(rig.allWhole()).isTrue();
+    assertThat(rig.machinesOf(0)).hasSize(4).doesNotContain(hung);
+    assertThat(rig.machinesOf(0)).allMatch(AbsentPeerTest::holdsHistory);
+  }
+
+  @Test
+  void aLongPatchEndsWhileTheOwnerWritesOn() {
+    ReplicationRig rig = poolWithHistory(4, 0, 1);
+    Machine away = rig.machinesOf(0).getLast();
+    rig.kill(away);
+    rig.loadForMs(3000);
+
+    rig.start(away);
+    rig.loadForMs(500);
+
+    assertThat(rig.allWhole()).isTrue();
+    assertThat(rig.machinesOf(0)).contains(away);
+    rig.awaitHealthy(1000);
+    assertThat(rowsOfFirstShard(away))
+        
+        .isEqualTo(rowsOfFirstShard(rig.machinesOf(0).getFirst()));
+  }
+
   @Test
   void aFullDiskMakesRoomWhileOtherShardsWait() {
     ReplicationRig rig = poolWithHistory(9, 0, 2);
@@ -230,6 +287,13 @@ class AbsentPeerTest implements Observer {
     return rig.world().machines().stream()
         .filter(machine -> machine.running() && holdsHistory(machine))
         .count();
+  }
+
+  private static List<String> rowsOfFirstShard(Machine machine) {
+    HexFormat hex = HexFormat.of();
+    return machine.disk().scan(new byte[2], new StoreKeys(0).endOfRows()).stream()
+        .map(row -> hex.formatHex(row.key()) + "=" + hex.formatHex(row.value()))
+        .toList();
   }
 
   private static boolean holdsHistory(Machine machine) {

@@ -1,5 +1,6 @@
 package dev.allot.testkit;
 
+import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -77,15 +78,9 @@ final class SimulatedStore implements Store {
   }
 
   @Override
-  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
-    List<Row> found = new ArrayList<>();
-    for (byte[] key : keys) {
-      byte[] value = open().get(key);
-      if (value != null) {
-        found.add(new Row(key, value));
-      }
-    }
-    loop.afterMicros(FETCH_MICROS, () -> onFound.accept(found));
+  public <T> void read(Function<Reader, T> reading, Consumer<T> onRead) {
+    T found = reading.apply(this::get);
+    loop.afterMicros(FETCH_MICROS, () -> onRead.accept(found));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.bench.fault;
 
+import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
@@ -106,8 +107,8 @@ record SlowDisk(Loop loop, LongSupplier delayMs) {
     }
 
     @Override
-    public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
-      real.fetch(keys, onFound);
+    public <T> void read(Function<Reader, T> reading, Consumer<T> onRead) {
+      real.read(reading, onRead);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.allot.view.plan;
 
+import dev.allot.env.Room;
+import java.util.Map;
 import dev.allot.env.PeerId;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
@@ -27,14 +29,15 @@ final class Absences {
 
   private final int level;
 
-  Absences(Collection<Member> members, Set<PeerId> sidelined, int level) {
+  /** A peer that is sidelined as slow is absent, but one that is short of room must be rid of its copies. */
+  Absences(Collection<Member> members, Set<PeerId> sidelined, Map<PeerId, Room> rooms, int level) {
     this.level = level;
     for (Member member : members) {
-      if (member.drains() || sidelined.contains(member.id())) {
+      if (member.drains() || rooms.getOrDefault(member.id(), Room.AMPLE) != Room.AMPLE) {
         givingUp.add(member.disk());
       } else if (member.state() == Member.State.DRAINING) {
         stopping.add(member.disk());
-      } else if (member.sound()) {
+      } else if (member.sound() && !sidelined.contains(member.id())) {
         serving.add(member.disk());
       }
     }

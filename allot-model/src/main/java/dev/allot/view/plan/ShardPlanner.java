@@ -42,7 +42,7 @@ public final class ShardPlanner {
       long epoch,
       int level) {
     this.epoch = epoch;
-    absences = new Absences(members, sidelined, level);
+    absences = new Absences(members, sidelined, rooms, level);
     this.drafts = drafts;
     succession = new Succession(members);
     this.placement = new ReplicaPlacement(members, sidelined, rooms, drafts);

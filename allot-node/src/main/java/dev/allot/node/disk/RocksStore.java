@@ -1,5 +1,6 @@
 package dev.allot.node.disk;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -100,8 +101,8 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void fetch(List<byte[]> keys, Consumer<List<Row>> onFound) {
-    session().fetch(keys, onFound);
+  public <T> void read(Function<Reader, T> reading, Consumer<T> onRead) {
+    session().read(reading, onRead);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.allot.node.disk;
 
+import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
@@ -139,19 +140,13 @@ final class Session {
     (reads.size() <= FEW_READS ? quickWarmer : warmer).execute(() -> inBackground(work));
   }
 
-  void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
+  <T> void read(Function<Store.Reader, T> reading, Consumer<T> onRead) {
     fetcher.execute(
         () ->
             inBackground(
                 () -> {
-                  List<Store.Row> found = new ArrayList<>(keys.size());
-                  for (byte[] key : keys) {
-                    byte[] value = backend.get(key);
-                    if (value != null) {
-                      found.add(new Store.Row(key, value));
-                    }
-                  }
-                  tellLoop(() -> onFound.accept(found));
+                  T found = reading.apply(backend::get);
+                  tellLoop(() -> onRead.accept(found));
                 }));
   }
 

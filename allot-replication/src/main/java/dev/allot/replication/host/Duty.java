@@ -7,7 +7,8 @@ import dev.allot.replication.log.OwnedLog;
 import dev.allot.replication.log.Secondary;
 import dev.allot.replication.recovery.Recovery;
 import dev.allot.replication.repair.RepairRunner;
-import dev.allot.replication.repair.RepairSource;
+import dev.allot.replication.repair.HistorySource;
+import dev.allot.replication.repair.PatchSource;
 import dev.allot.replication.state.Lapses;
 import dev.allot.replication.storage.Replica;
 import dev.allot.replication.term.Term;
@@ -35,6 +36,7 @@ final class Duty {
   private final Term term;
   private final Replica replica;
   private final RepairRunner repairRunner;
+  private final PatchSource patchSource;
   private @Nullable Recovery recovery;
   private @Nullable OwnedLog log;
   private @Nullable Secondary secondary;
@@ -47,6 +49,7 @@ final class Duty {
     this.term = term;
     this.replica = replica;
     this.repairRunner = new RepairRunner(term, replica, this::repaired);
+    this.patchSource = new PatchSource(term, replica);
   }
 
   void takeSeat() {
@@ -110,7 +113,7 @@ final class Duty {
       case ShardMessage.FetchPatch request -> sendPatch(from, request);
       case ShardMessage.Patch patch -> repairRunner.handle(patch);
       case ShardMessage.FetchHistory request ->
-          RepairSource.sendHistory(term, replica, from, request);
+          HistorySource.sendHistory(term, replica, from, request);
       case ShardMessage.History piece -> repairRunner.handle(piece);
       default -> {}
     }
@@ -167,9 +170,7 @@ final class Duty {
     if (log != null && !request.empty()) {
       log.askedForPatch(asker, request.from());
     }
-    if (RepairSource.canPatch(replica, request)) {
-      RepairSource.sendPatch(term, replica, asker, request);
-    }
+    patchSource.handle(asker, request);
   }
 
   private void repaired() {

@@ -130,7 +130,7 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
 
   @Override
   public boolean inBulk() {
-    return RepairSource.inBulk(term);
+    return HistorySource.inBulk(term);
   }
 
   @Override
@@ -156,10 +156,9 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
       return;
     }
     if (deferred) {
-      if (hasRoomFor(false)) {
-        deferred = false;
-        send(request);
-      } else if (afterAbsence()
+      tryTurn();
+      if (deferred
+          && afterAbsence()
           && !term.site().disk().backlogged()
           && ++silentTicks % TICKS_BETWEEN_PROBES == 0) {
         term.send(source, new ShardMessage.Queued(term.shard(), term.number()));
@@ -171,6 +170,19 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
         giveUpTurn();
       }
     }
+  }
+
+  @Override
+  public void tryTurn() {
+    if (deferred && request != null && hasRoomFor(false)) {
+      deferred = false;
+      send(request);
+    }
+  }
+
+  @Override
+  public long heldBytes() {
+    return heldBytes;
   }
 
   private boolean hasRoomFor(boolean lastPage) {

@@ -1,5 +1,6 @@
 package dev.allot.replication.storage;
 
+import java.util.function.Function;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
@@ -81,6 +82,10 @@ public final class GroupCommit {
 
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     readable().fetch(keys, rows -> guard(() -> onFound.accept(rows)));
+  }
+
+  public <T> void read(Function<Store.Reader, T> reading, Consumer<T> onRead) {
+    readable().read(reading, found -> guard(() -> onRead.accept(found)));
   }
 
   /** What is added between two reads is atomic. */

@@ -115,11 +115,17 @@ public final class Replica {
   }
 
   public UndoRecord undoRecord(long index) {
-    byte[] bytes = disk.get(keys.undoRecord(index));
-    if (bytes == null) {
+    UndoRecord found = undoRecord(disk::get, index);
+    if (found == null) {
       throw new DiskException("the store has lost the undo record of batch " + index, true, null);
     }
-    return decode(bytes, UndoRecord.class);
+    return found;
+  }
+
+  /** It may be called beside the loop, where the record may just have been trimmed. */
+  public @Nullable UndoRecord undoRecord(Store.Reader rows, long index) {
+    byte[] bytes = rows.get(keys.undoRecord(index));
+    return bytes == null ? null : decode(bytes, UndoRecord.class);
   }
 
   /** Writes the next batch. */

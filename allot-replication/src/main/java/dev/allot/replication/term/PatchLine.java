@@ -10,9 +10,19 @@ import java.util.Set;
 public final class PatchLine {
   private static final int AT_ONCE = 2;
 
+  /** Each waits for one page at a time, so more of them are faster, while they hold little. */
+  private static final int AT_ONCE_IF_SMALL = 6;
+
+  private static final long SMALL_BYTES = 32 << 20;
+
   /** A repair that wants a turn. */
   public interface Waiter {
     boolean over();
+
+    long heldBytes();
+
+    /** Another has left the line. */
+    void tryTurn();
   }
 
   private final Set<Waiter> line = new LinkedHashSet<>();
@@ -21,10 +31,17 @@ public final class PatchLine {
   public boolean hasTurn(Waiter waiter) {
     line.removeIf(Waiter::over);
     line.add(waiter);
-    return line.stream().limit(AT_ONCE).anyMatch(waiter::equals);
+    long heldBytes = line.stream().mapToLong(Waiter::heldBytes).sum();
+    int turns = heldBytes < SMALL_BYTES ? AT_ONCE_IF_SMALL : AT_ONCE;
+    return line.stream().limit(turns).anyMatch(waiter::equals);
   }
 
   public boolean leave(Waiter waiter) {
-    return line.remove(waiter);
+    boolean left = line.remove(waiter);
+    if (left) {
+      line.removeIf(Waiter::over);
+      line.stream().limit(AT_ONCE_IF_SMALL).toList().forEach(Waiter::tryTurn);
+    }
+    return left;
   }
 }
