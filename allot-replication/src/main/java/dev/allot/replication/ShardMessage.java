@@ -1,5 +1,6 @@
 package dev.allot.replication;
 
+import dev.allot.replication.state.PackedRows;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Since;
 import dev.allot.env.Mutation;
@@ -61,8 +62,18 @@ public sealed interface ShardMessage {
 
   /** The rows from a key on, as they were at a position. {@code next} is null after the last. */
   record History(
-      int shard, long term, Position at, byte[] from, byte @Nullable [] next, List<Mutation> rows)
-      implements ShardMessage {}
+      int shard,
+      long term,
+      Position at,
+      byte[] from,
+      byte @Nullable [] next,
+      List<Mutation> rows,
+      @Since(7) byte @Nullable [] packedRows)
+      implements ShardMessage {
+    public List<Mutation> unpacked() {
+      return packedRows == null ? rows : PackedRows.unpack(packedRows);
+    }
+  }
 
   /** One batch, with keys as they are stored. See {@link ReplicaState#committed}. */
   record Append(int shard, long term, long index, long committed, List<Change> batch)

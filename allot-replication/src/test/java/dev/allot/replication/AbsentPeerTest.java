@@ -35,7 +35,7 @@ class AbsentPeerTest implements Observer {
   public void sent(Machine from, Address to, Envelope envelope) {
     for (ShardMessage message : ((Parcel) envelope.body()).messages()) {
       if (message instanceof ShardMessage.History piece) {
-        historyBytes += RowBytes.of(piece.rows());
+        historyBytes += RowBytes.of(piece.unpacked());
       }
     }
   }

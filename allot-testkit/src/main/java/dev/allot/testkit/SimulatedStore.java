@@ -79,7 +79,7 @@ final class SimulatedStore implements Store {
 
   @Override
   public <T> void read(Function<Reader, T> reading, Consumer<T> onRead) {
-    T found = reading.apply(this::get);
+    T found = reading.apply(open()::get);
     loop.afterMicros(FETCH_MICROS, () -> onRead.accept(found));
   }
 

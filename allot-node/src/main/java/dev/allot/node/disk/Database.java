@@ -177,7 +177,8 @@ final class Database implements AutoCloseable {
   /** It takes out of {@code newer} the writes that it has passed. */
   List<Store.Row> scan(
       byte[] from, byte[] to, int maxRows, int maxBytes, Overlay newer, @Nullable Snapshot asOf) {
-    try (var options = new ReadOptions().setSnapshot(asOf)) {
+    // A snapshot is read once through, and would push the live rows out of the cache.
+    try (var options = new ReadOptions().setSnapshot(asOf).setFillCache(asOf == null)) {
       return scan(new Store.Read(from, to, maxRows, maxBytes), newer, options);
     } catch (RocksDBException e) {
       throw failure(e);

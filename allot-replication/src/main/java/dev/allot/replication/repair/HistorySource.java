@@ -1,5 +1,6 @@
 package dev.allot.replication.repair;
 
+import dev.allot.replication.state.PackedRows;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.env.Store;
@@ -64,11 +65,15 @@ public final class HistorySource {
       ShardMessage.FetchHistory request,
       Position at,
       List<Store.Row> found) {
-    List<Mutation> rows = found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
+    byte[] packed = inBulk(term) ? PackedRows.pack(found) : null;
+    List<Mutation> rows =
+        packed != null
+            ? List.of()
+            : found.stream().map(row -> Mutation.put(row.key(), row.value())).toList();
     byte[] next = found.isEmpty() ? null : StoreKeys.following(found.getLast().key());
     term.send(
         asker,
-        new ShardMessage.History(term.shard(), term.number(), at, request.from(), next, rows),
-        RowBytes.of(rows));
+        new ShardMessage.History(term.shard(), term.number(), at, request.from(), next, rows, packed),
+        packed != null ? packed.length : RowBytes.of(rows));
   }
 }

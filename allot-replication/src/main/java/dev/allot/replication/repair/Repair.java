@@ -273,7 +273,7 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
     }
     ReplicaState own = replica.state();
     if (own.exact() && own.lineage().contains(piece.at())) {
-      replica.addHistory(piece.at().index(), piece.rows(), piece.next());
+      replica.addHistory(piece.at().index(), piece.unpacked(), piece.next());
       if (replica.whole()) {
         onProgress.run();
       }
