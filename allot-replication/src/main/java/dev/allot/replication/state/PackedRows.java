@@ -1,5 +1,6 @@
 package dev.allot.replication.state;
 
+import dev.allot.api.Since;
 import dev.allot.env.Mutation;
 import dev.allot.env.Store;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ public final class PackedRows {
 
   private PackedRows() {}
 
+  @Since(7)
   public static byte[] pack(List<Store.Row> rows) {
     int mostBytes = 0;
     for (Store.Row row : rows) {
