@@ -30,6 +30,7 @@ class AbsentPeerTest implements Observer {
   private static final long GRACE_MS = ReplicaSet.GRACE_PERIOD.toMillis();
 
   private long historyBytes;
+  private boolean patchSent;
 
   @Override
   public void sent(Machine from, Address to, Envelope envelope) {
@@ -37,6 +38,7 @@ class AbsentPeerTest implements Observer {
       if (message instanceof ShardMessage.History piece) {
         historyBytes += RowBytes.of(piece.unpacked());
       }
+      patchSent |= message instanceof ShardMessage.Patch page && page.undoRecords().size() > 50;
     }
   }
 
@@ -251,6 +253,20 @@ assertThat(rig.machinesOf(0)).doesNotContain(slow);
     assertThat(rowsOfFirstShard(away))
         
         .isEqualTo(rowsOfFirstShard(rig.machinesOf(0).getFirst()));
+  }
+
+  @Test
+  void aRowThatChangesWhileAPatchIsReadArrivesAsItIsThen() {
+    ReplicationRig rig = poolWithHistory(4, 0, 1);
+    Machine away = rig.machinesOf(0).getLast();
+    rig.kill(away);
+    rig.loadForMs(100);
+
+    rig.start(away);
+    rig.load(100, 20, () -> !patchSent);
+
+    rig.awaitHealthy(1000);
+    assertThat(rowsOfFirstShard(away)).isEqualTo(rowsOfFirstShard(rig.machinesOf(0).getFirst()));
   }
 
   @Test
