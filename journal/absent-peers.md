@@ -26,6 +26,8 @@ A set that is not whole already keeps its undo records and its earlier disks, an
 
 Two guesses were wrong in tests. We made every planned stop wait for an absent disk, and a story showed an operator's stop held up by a machine that had lost its power. Only a peer that is restarting is worth that now. And the status first listed the wait as stuck, which `docs/recovery.md` tells an operator to act on. It is a risk line.
 
+A peer that is sidelined as slow at first ended the wait, as one with a full disk must. But it asks for its seats back after as little as 10 s, so its store was copied away and back. Now only a disk that is short of room ends the wait. The cost is that the planner stands still for a slow peer too.
+
 ## What holds
 
 While one peer of a set of four is away, each new batch is on three disks, and the history is on three running disks and the absent one. So any two further crashes lose nothing. After a second failure the history is on two running disks and two absent ones, until it is copied. Before this change that state needed two failures within one copy's time. Now they may be ten minutes apart. With five seats it takes a third failure.
@@ -49,7 +51,9 @@ Real peers on loopback, all on four cores of a busy machine, with 600,000 tasks 
 
 "Missed" starts only when the seat is lost, so it leaves out the first 2 s of the pause. The first measure, all bytes that the other peers sent beyond their usual rate, showed 44 MB during a 60 s absence. That was mostly the absent owner's own sending, which had moved to them.
 
-A patch goes at only about 8 MB a second there, as its source reads each row on the protocol thread. At ten times the load, five minutes away would take minutes to patch.
+A patch went at only about 8 MB a second there, as its source read each row on the protocol thread. [Copying in bulk](copying-in-bulk.md) has what was done about that.
+
+In a pool of five with 100,000 waiting tasks, one peer was killed for good. The wait ended after 602 s, and at 608 s all 64 shards were whole on four seats, with no operator.
 
 In that pool of nine, a second peer was killed 10 s after the first. The shards that had lost both copied 30 MB, and were on two running disks for up to 4.9 s. The others went on waiting. No request was refused, and the longest wait for a result was 0.7 s, against 0.3 s at the first failure. That time grows with the shards' size.
 
@@ -67,7 +71,7 @@ Four real peers on the same four cores, with one emptied. Times run from its adm
 
 The quiet figure varied from 19 to 63 ms between runs, so these do not show that the p99 stays within twice that.
 
-The three changes were not timed apart. The target of 560,000 tasks a second is missed. A task is two rows and 220 bytes, so that would be 125 MB a second, which neither the disk nor loopback limits. Each row still passes the codec, TLS, the redo log, RocksDB's log and its memtable in a cold JVM, and the planner doubles a newcomer's seats in rounds. Table files would skip most of that. They were not built: an ingested file overrides newer rows, and moves the sequence number on which the redo log rests.
+The three changes were not timed apart. The target of 560,000 tasks a second is missed. A task is two rows and 220 bytes, so that would be 125 MB a second, which neither the disk nor loopback limits. Each row still passes the codec, TLS, the redo log, RocksDB's log and its memtable in a cold JVM, and the planner doubles a newcomer's seats in rounds. [Copying in bulk](copying-in-bulk.md) has the limits, and a trial of table files.
 
 ## A trial by a second model
 

@@ -1,6 +1,5 @@
 package dev.allot.env;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -9,6 +8,7 @@ import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package dev.allot.replication;
 
-import dev.allot.replication.state.PackedRows;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Since;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.replication.state.Lapses;
+import dev.allot.replication.state.PackedRows;
 import dev.allot.replication.state.Position;
 import dev.allot.replication.state.ReplicaState;
 import dev.allot.replication.state.RowBytes;

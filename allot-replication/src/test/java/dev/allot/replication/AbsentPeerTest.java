@@ -1,13 +1,12 @@
 package dev.allot.replication;
 
-import dev.allot.replication.storage.StoreKeys;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.replication.ReplicationMessage.Parcel;
 import dev.allot.replication.state.RowBytes;
+import dev.allot.replication.storage.StoreKeys;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -15,6 +14,7 @@ import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.Seat;
 import dev.allot.view.ShardOverview;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -211,7 +211,7 @@ class AbsentPeerTest implements Observer {
     rig.loadForMs(50);
     rig.world().runForMs(6000);
     rig.loadForMs(100);
-assertThat(rig.machinesOf(0)).doesNotContain(slow);
+    assertThat(rig.machinesOf(0)).doesNotContain(slow);
     assertThat(new ShardOverview(rig.views().current()).absences()).isEmpty();
     slow.disk().setSlowMs(0);
     rig.world().runForMs(90_000);
@@ -250,9 +250,7 @@ assertThat(rig.machinesOf(0)).doesNotContain(slow);
     assertThat(rig.allWhole()).isTrue();
     assertThat(rig.machinesOf(0)).contains(away);
     rig.awaitHealthy(1000);
-    assertThat(rowsOfFirstShard(away))
-        
-        .isEqualTo(rowsOfFirstShard(rig.machinesOf(0).getFirst()));
+    assertThat(rowsOfFirstShard(away)).isEqualTo(rowsOfFirstShard(rig.machinesOf(0).getFirst()));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.allot.testkit;
 
-import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
 import dev.allot.env.Room;
@@ -8,6 +7,7 @@ import dev.allot.env.Store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One process's handle on the store of its disk, with group commit. */

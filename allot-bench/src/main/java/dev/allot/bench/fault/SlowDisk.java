@@ -1,6 +1,5 @@
 package dev.allot.bench.fault;
 
-import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
@@ -9,6 +8,7 @@ import dev.allot.env.StateFile;
 import dev.allot.env.Store;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

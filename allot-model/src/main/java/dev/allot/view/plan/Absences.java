@@ -1,14 +1,14 @@
 package dev.allot.view.plan;
 
-import dev.allot.env.Room;
-import java.util.Map;
 import dev.allot.env.PeerId;
+import dev.allot.env.Room;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.ReplicaSet.Grace;
 import dev.allot.view.Seat;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -29,7 +29,10 @@ final class Absences {
 
   private final int level;
 
-  /** A peer that is sidelined as slow is absent, but one that is short of room must be rid of its copies. */
+  /**
+   * A peer that is sidelined as slow is absent, but one that is short of room must be rid of its
+   * copies.
+   */
   Absences(Collection<Member> members, Set<PeerId> sidelined, Map<PeerId, Room> rooms, int level) {
     this.level = level;
     for (Member member : members) {

@@ -1,6 +1,5 @@
 package dev.allot.node.disk;
 
-import java.util.function.Function;
 import dev.allot.env.DiskException;
 import dev.allot.env.Loop;
 import dev.allot.env.Mutation;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One opening of the store, with the syncs and reads that are on their way to it. */

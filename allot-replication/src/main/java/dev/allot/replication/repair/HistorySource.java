@@ -1,10 +1,10 @@
 package dev.allot.replication.repair;
 
-import dev.allot.replication.state.PackedRows;
 import dev.allot.env.Mutation;
 import dev.allot.env.PeerId;
 import dev.allot.env.Store;
 import dev.allot.replication.ShardMessage;
+import dev.allot.replication.state.PackedRows;
 import dev.allot.replication.state.Position;
 import dev.allot.replication.state.RowBytes;
 import dev.allot.replication.storage.GroupCommit;
@@ -13,7 +13,9 @@ import dev.allot.replication.storage.StoreKeys;
 import dev.allot.replication.term.Term;
 import java.util.List;
 
-/** Answers other disks' requests for history from this one's copy. It keeps no state between them. */
+/**
+ * Answers other disks' requests for history from this one's copy. It keeps no state between them.
+ */
 public final class HistorySource {
   /** Small enough that reading or writing one piece delays live batches by well under 1 ms. */
   private static final int HISTORY_BYTES = 128 << 10;
@@ -73,7 +75,8 @@ public final class HistorySource {
     byte[] next = found.isEmpty() ? null : StoreKeys.following(found.getLast().key());
     term.send(
         asker,
-        new ShardMessage.History(term.shard(), term.number(), at, request.from(), next, rows, packed),
+        new ShardMessage.History(
+            term.shard(), term.number(), at, request.from(), next, rows, packed),
         packed != null ? packed.length : RowBytes.of(rows));
   }
 }

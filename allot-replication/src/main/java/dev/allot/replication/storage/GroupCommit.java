@@ -1,6 +1,5 @@
 package dev.allot.replication.storage;
 
-import java.util.function.Function;
 import dev.allot.env.Context;
 import dev.allot.env.DiskException;
 import dev.allot.env.Mutation;
@@ -9,6 +8,7 @@ import dev.allot.replication.state.RowBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
