@@ -52,7 +52,7 @@ A checkout's `./allot` adds about 25 ms, as it checks 2,000 sources for changes.
 
 ## What went wrong
 
-Bash caused every bug but one. A new JVM showed each of them, by a test that runs a command both ways, or by a loop of signals at random times.
+Bash caused most of the bugs. They showed in tests that run a command both ways, or in a loop of signals at random times.
 
 - Its `printf` writes each line apart, so `squeue | grep -q` could fail under `pipefail`. This one was foreseen: anything but one plain line goes through `dd`.
 - `read -t` can run out in the middle of a line. The launcher then kept half of the resident's mark, and both waited for ever.
@@ -60,6 +60,7 @@ Bash caused every bug but one. A new JVM showed each of them, by a test that run
 - A trap is held back if its signal comes just before a read or a `wait`. So every read has a time limit. A signal that comes within microseconds before a `printf` to a full pipe still waits for the reader, or for a second signal.
 - `wait` for a process substitution gave -1 twice in 1,800 calls under load, and `squeue` then exited with 1 after printing everything. The launcher now reads `dd`'s report.
 - `BufferedOutputStream` repeats a write that failed, which gave `squeue >/dev/full` a message that it does not have in a new JVM.
+- An `sbatch` that was stopped while it sent an array waited for ever for its next turn, since its JVM used to end. In a resident that kept a thread and a folder, so the wait now yields to an interrupt. This was found by reading, and has no test.
 
 ## Warming up
 

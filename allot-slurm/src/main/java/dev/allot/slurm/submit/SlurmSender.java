@@ -128,7 +128,7 @@ final class SlurmSender {
   }
 
   private List<Submission> submit(List<TaskRequest> tasks) {
-    sending.acquireUninterruptibly();
+    awaitTurn();
     try {
       return indexes.isEmpty()
           ? caller.client().submit(tasks)
@@ -138,9 +138,18 @@ final class SlurmSender {
     }
   }
 
+  /** After a stop the turn never comes, and a resident JVM then interrupts the command. */
+  private void awaitTurn() {
+    try {
+      sending.acquire();
+    } catch (InterruptedException _) {
+      throw new CallingProcess.Gone();
+    }
+  }
+
   private void letStopIn() {
     sending.release();
-    sending.acquireUninterruptibly();
+    awaitTurn();
   }
 
   /** A cancel misses what is stored after it, so this lets a request end, and no other begin. */
