@@ -101,10 +101,10 @@ final class Handover extends ChannelInboundHandlerAdapter {
 
   /** A closed socket's context must not be deregistered, as Netty then recurses without end. */
   private void greeted(ChannelHandlerContext context, Future<?> greeting) {
-    if (greeting.isSuccess()) {
+    if (greeting.isSuccess() && context.channel().isActive()) {
       context.deregister().addListener(_ -> move(context));
     } else {
-      fail(context, greeting.cause());
+      fail(context, greeting.isSuccess() ? new ClosedChannelException() : greeting.cause());
     }
   }
 

@@ -306,6 +306,7 @@ class JoinTokenStoriesTest {
   @Test
   @Tag("sweep")
   void noKindOfMessageHarmsThePoolOrTellsASecret() {
+    stage.liar = thief.machine();
     List<Assignment> given = new ArrayList<>();
     watchOrders(orders -> given.addAll(orders.assignments()));
     List<String> told = new ArrayList<>();

@@ -60,6 +60,9 @@ final class Stage implements Observer {
   final World world;
   final SimulatedPool pool;
 
+  /** A stolen worker may say that it never started its own task, whose attempt then repeats. */
+  @Nullable Machine liar;
+
   private final Map<String, Run> runs = new LinkedHashMap<>();
   private final List<Stretch> stretches = new ArrayList<>();
   private final Map<String, Integer> runningStretch = new HashMap<>();
@@ -364,7 +367,8 @@ final class Stage implements Observer {
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
     Run run = new Run(machine, taskId, request, world.nowMs(), Long.MAX_VALUE);
-    if (attemptsRepeat) {
+    Run earlier = runs.get(taskId + "#" + attempt);
+    if (attemptsRepeat || (earlier != null && earlier.machine().equals(liar))) {
       runs.remove(taskId + "#" + attempt);
     }
     assertThat(runs.put(taskId + "#" + attempt, run)).isNull();
