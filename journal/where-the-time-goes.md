@@ -58,3 +58,7 @@ So no machine was full outside the surge. A start mostly waited for other peers:
 **Shares** were 6.8% off from the steady phase on, which fails the benchmark's check. The median lane was 0.4% off, and only two were over 2%. They were the first two small lanes to reach the idle pool, and took five times their due. Commands that only sleep lose nothing by being slowed, and are charged in full, so that took four minutes to drain. Over the first ten minutes those lanes were 39 and 37% over, and the median lane 1.6% off. That is the stated limit for borrowers that only sleep. 0.8.0's run measured progress in another way, so the two cannot be compared.
 
 The cut of 80 s made 3,344 commands run again, where two cuts made 12,000 do so in 0.8.0.
+
+## The second question
+
+Which collector suits a stable peer of such a pool, and does its protocol thread wait less for a core if it asks Linux for short slices? Only this load fills a stable peer's heap with thousands of links and claims while it has cores of its own. So the same cluster runs a shorter day, with four collectors side by side on the nine stable peers, and with the threads' settings changed every 8 s.
