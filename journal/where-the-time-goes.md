@@ -62,3 +62,13 @@ The cut of 80 s made 3,344 commands run again, where two cuts made 12,000 do so 
 ## The second question
 
 Which collector suits a stable peer of such a pool, and does its protocol thread wait less for a core if it asks Linux for short slices? Only this load fills a stable peer's heap with thousands of links and claims while it has cores of its own. So the same cluster runs a shorter day, with four collectors side by side on the nine stable peers, and with the threads' settings changed every 8 s.
+
+**That run was spoiled, by a mistake that this journal had already recorded.** The full collections were not the collector's. Our own `HeapTrimmer` asks for them, under any collector, and under ZGC and Shenandoah it held the protocol thread for 0.5 s about twice a minute. [An earlier trial](separate-machines.md#collectors-for-stable-peers) had failed in just that way, and we had not read it. The steady p99 was 1,855 ms. The run cost 157 core-hours, and still showed three things:
+
+- **A new way to read cached rows took some for empty.** RocksDB's `keyMayExist` can answer with an empty value. Fourteen shards were quarantined in turn, and 6,541 results could not be read at the end. The simulator's store has no such answer, and no test on a real store had met it.
+- **Short slices and `nice` gained nothing.** The protocol threads waited for a core for 15.7% as long as they ran with the defaults, 15.9% with slices of 0.3 ms, and 16.4% with the compilers and handshakes at nice 10 too. Neither is adopted.
+- **G1 with a goal of 10 ms was the worst.** It kept its young generation small, and stood still for 2 to 17% of the time, where the parallel collector did for 1 to 5%.
+
+## The third question
+
+It is the second again, with the trimmer left to the parallel collector, and with no goal for G1's pauses.

@@ -1,5 +1,6 @@
 package dev.allot.node;
 
+import java.lang.management.ManagementFactory;
 import dev.allot.env.Loop;
 
 /**
@@ -21,10 +22,16 @@ final class HeapTrimmer {
   }
 
   private void check() {
-    if (usedBytes() > 2 * liveBytes + SLACK_BYTES) {
+    if (usedBytes() > 2 * liveBytes + SLACK_BYTES && collectsOnlyWhenFull()) {
       System.gc();
       liveBytes = usedBytes();
     }
+  }
+
+  /** The others clean the old generation as it runs, and would stop the loop for a full one. */
+  private static boolean collectsOnlyWhenFull() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .anyMatch(collector -> collector.getName().contains("MarkSweep"));
   }
 
   private static long usedBytes() {
