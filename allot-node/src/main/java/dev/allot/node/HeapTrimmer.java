@@ -1,7 +1,7 @@
 package dev.allot.node;
 
-import java.lang.management.ManagementFactory;
 import dev.allot.env.Loop;
+import java.lang.management.ManagementFactory;
 
 /**
  * Asks for a full collection once the heap is mostly garbage. The parallel collector would rather

@@ -42,6 +42,8 @@ final class Database implements AutoCloseable {
   /** RocksDB's own lock keeps out only writers, and a reader beside a writer is undefined. */
   private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
 
+  private static final Overlay NOTHING_NEWER = new Overlay(List.of());
+
   private final Path folder;
   private final RocksSettings settings;
   private final WriteOptions unsynced = new WriteOptions();
@@ -140,7 +142,12 @@ final class Database implements AutoCloseable {
     if (!db.keyMayExist(key, cached)) {
       return List.of();
     }
-    return cached.getValue() == null ? null : List.of(new Store.Row(key, cached.getValue()));
+    byte[] value = cached.getValue();
+    if (value != null && value.length == 0) {
+      // RocksDB also gives that when it lacks the part of the index that would lead to the key.
+      return peek(new Store.Read(key, Arrays.copyOf(key, key.length + 1), 1, 1), NOTHING_NEWER);
+    }
+    return value == null ? null : List.of(new Store.Row(key, value));
   }
 
   /** The same for a scan. */
