@@ -1880,6 +1880,7 @@ components:
         peer: {type: string}
         host: {type: string}
         what: {type: string, description: Words to follow its name. A team's token gets no details.}
+        relieved: {type: boolean, description: "True for a slow stable peer that has given up duties, and fails nothing."}
     PoolStatus.Lane:
       type: object
       description: While one of the lane's shards is out of reach, its figures are unknown and left out.

@@ -59,7 +59,10 @@ export const LARGE_POOL = {
     unavailable: members.filter((peer) => peer.state !== "up"),
     waiting_for: ["shard 13 waits for a disk"],
     borrowers: [0, 1, 2, 3, 4].map((index) => ({ lane: leaves[index].lane, slots: 9 - index })),
-    troubles: [{ peer: "peer9", host: "<b>host9</b>", what: "cannot start commands: no space" }],
+    troubles: [
+      { peer: "peer9", host: "<b>host9</b>", what: "cannot start commands: no space" },
+      { peer: "peer10", host: "host10", what: "is avoided for some work", relieved: true },
+    ],
   },
   usage: {
     from_ms: Date.now() - 60 * STEP_MS,

@@ -216,8 +216,14 @@ public record PoolStatus(
    *
    * @param host its machine's name
    * @param what words to follow that name
+   * @param relieved true for a slow stable peer that has given up duties, and fails nothing
    */
-  public record Trouble(String peer, String host, String what) {}
+  public record Trouble(
+      String peer, String host, String what, @Since(7) @Nullable Boolean relieved) {
+    public Trouble(String peer, String host, String what) {
+      this(peer, host, what, null);
+    }
+  }
 
   /** A member whose earlier process ended unasked, or was removed for its silence. */
   public record Returned(String host, String address, long diedAtMs) {}

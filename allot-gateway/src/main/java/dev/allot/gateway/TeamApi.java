@@ -633,7 +633,8 @@ public final class TeamApi implements PoolApi {
         : new PoolStatus.Trouble(
             trouble.peer(),
             trouble.host(),
-            "is avoided for some work; a token for the whole pool shows why");
+            "is avoided for some work; a token for the whole pool shows why",
+ trouble.relieved());
   }
 
   private <T> List<T> own(List<T> entries, Function<T, String> laneOf) {

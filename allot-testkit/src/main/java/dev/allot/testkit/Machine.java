@@ -179,15 +179,20 @@ public final class Machine {
 
   /** Its host withholds the CPU for this long, again and again. Zero ends that. */
   public void setStalls(long forMs, long betweenMs) {
-    stall(++stallings, forMs, betweenMs);
+    stall(++stallings, forMs, betweenMs, false);
   }
 
-  private void stall(int ofStalling, long forMs, long betweenMs) {
+  /** As {@link #setStalls}, but the process sees that others had its core. */
+  public void setCoreWaits(long forMs, long betweenMs) {
+    stall(++stallings, forMs, betweenMs, true);
+  }
+
+  private void stall(int ofStalling, long forMs, long betweenMs, boolean forCore) {
     if (forMs > 0 && ofStalling == stallings) {
       if (endpoint != null) {
-        endpoint.loop().holdUp(forMs * 1000);
+        endpoint.loop().holdUp(forMs * 1000, forCore);
       }
-      world.afterMs(forMs + betweenMs, () -> stall(ofStalling, forMs, betweenMs));
+      world.afterMs(forMs + betweenMs, () -> stall(ofStalling, forMs, betweenMs, forCore));
     }
   }
 

@@ -18,6 +18,7 @@ final class ProcessLoop implements Loop {
   private long occupiedMicros;
   private final BulkLine bulk = new BulkLine(this, () -> occupiedMicros);
   private long heldUpUntilMicros;
+  private long coreWaitMicros;
 
   ProcessLoop(World world, Machine machine) {
     this.world = world;
@@ -33,6 +34,11 @@ final class ProcessLoop implements Loop {
   public long cpuMicros() {
     return occupiedMicros
         - Math.max(0, busyUntilMicros - Math.max(world.nowMicros(), heldUpUntilMicros));
+  }
+
+  @Override
+  public long coreWaitMicros() {
+    return coreWaitMicros;
   }
 
   @Override
@@ -131,7 +137,8 @@ final class ProcessLoop implements Loop {
   }
 
   /** The same, but it uses no CPU time. */
-  void holdUp(long micros) {
+  void holdUp(long micros, boolean forCore) {
+    coreWaitMicros += forCore ? micros : 0;
     heldUpUntilMicros = world.nowMicros() + micros;
     occupy(micros);
     occupiedMicros -= micros;

@@ -87,7 +87,12 @@ final class Tampering {
     }
 
     @Override
-    public long cpuMicros() {
+    public long coreWaitMicros() {
+ return real.loop().coreWaitMicros();
+}
+
+@Override
+public long cpuMicros() {
       return real.loop().cpuMicros();
     }
 

@@ -218,7 +218,7 @@ public final class StatusReader {
                       : "gets its shards back one at a time, and has reached %d. It was relieved as it "
                           .formatted(relief.shards());
               return new PoolStatus.Trouble(
-                  peer.id().toString(), peer.host(), standing + relief.cause().symptom());
+                  peer.id().toString(), peer.host(), standing + relief.cause().symptom(), true);
             });
   }
 

@@ -27,15 +27,17 @@ public final class DelayMeter {
   private final Loop loop;
   private final Window stalls = new Window();
   private final Window syncs = new Window();
+  private final Window coreWaits = new Window();
   private boolean started;
   private boolean seated;
   private double phase;
   private long secondBeganMs;
   private long cpuThenMicros;
+  private long coreWaitThenMicros;
   private long longestStallMs;
   private long syncedMs;
   private long syncCount;
-  private Delays delays = new Delays(UNKNOWN, UNKNOWN);
+  private Delays delays = new Delays(UNKNOWN, UNKNOWN, UNKNOWN);
 
   private static final class Window {
     private final long[] ms = new long[SECONDS];
@@ -67,6 +69,7 @@ public final class DelayMeter {
   void endSecond(boolean hasSeats) {
     seated = hasSeats;
     long cpuMicros = loop.cpuMicros();
+    long coreWaitMicros = loop.coreWaitMicros();
     if (started) {
       boolean busy = cpuMicros - cpuThenMicros > MOST_BUSY * 1000 * (loop.nowMs() - secondBeganMs);
       stalls.add(busy ? 0 : longestStallMs);
@@ -75,13 +78,15 @@ public final class DelayMeter {
       } else if (!hasSeats) {
         syncs.count = 0;
       }
-      delays = new Delays(stalls.steadyMs(), syncs.steadyMs());
+      coreWaits.add((coreWaitMicros - coreWaitThenMicros) / 1000);
+      delays = new Delays(stalls.steadyMs(), syncs.steadyMs(), coreWaits.steadyMs());
     } else {
       started = true;
       setTimer();
     }
     secondBeganMs = loop.nowMs();
     cpuThenMicros = cpuMicros;
+    coreWaitThenMicros = coreWaitMicros;
     longestStallMs = 0;
     syncedMs = 0;
     syncCount = 0;

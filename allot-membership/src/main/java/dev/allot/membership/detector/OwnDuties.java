@@ -33,6 +33,9 @@ public final class OwnDuties {
   /** If all slow down together, the neighbours have said so by then. */
   private static final long CONFIRM_MS = 2_000;
 
+  /** A thread that waits this long for a core in each second is on a crowded machine. */
+  private static final long CROWDED_MS = 100;
+
   private static final long FIRST_WAIT_MS = 10_000;
   private static final int MOST_DOUBLINGS = 6;
 
@@ -175,7 +178,7 @@ public final class OwnDuties {
   }
 
   private @Nullable Cause measuredCause(double partOfMargin) {
-    if (!sluggishness.warm()) {
+    if (!sluggishness.warm() || allShortOfCores()) {
       return null;
     }
     return exceeds(Delays::stallMs, partOfMargin)
@@ -183,7 +186,19 @@ public final class OwnDuties {
         : exceeds(Delays::syncMs, partOfMargin) ? Cause.DISK : null;
   }
 
+  /** The kernel then delays most those that have most to do, and no successor would fare better. */
+  private boolean allShortOfCores() {
+    return Math.min(meter.delays().coreWaitMs(), usualMs(Delays::coreWaitMs)) >= CROWDED_MS;
+  }
+
   private boolean exceeds(ToLongFunction<Delays> ms, double partOfMargin) {
+    long usualMs = usualMs(ms);
+    return usualMs != UNKNOWN
+        && ms.applyAsLong(meter.delays()) - usualMs
+            > partOfMargin * ((TIMES_USUAL - 1) * usualMs + MARGIN_MS);
+  }
+
+  private long usualMs(ToLongFunction<Delays> ms) {
     long[] others =
         heartbeats
             .reportedDelays()
@@ -191,12 +206,7 @@ public final class OwnDuties {
             .filter(each -> each != UNKNOWN)
             .sorted()
             .toArray();
-    if (others.length < 2) {
-      return false;
-    }
-    long usualMs = others[others.length / 2];
-    return ms.applyAsLong(meter.delays()) - usualMs
-        > partOfMargin * ((TIMES_USUAL - 1) * usualMs + MARGIN_MS);
+    return others.length < 2 ? UNKNOWN : others[others.length / 2];
   }
 
   private boolean roomForOneMore() {

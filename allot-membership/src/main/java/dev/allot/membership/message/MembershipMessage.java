@@ -43,9 +43,11 @@ public sealed interface MembershipMessage extends Message {
       @Since(7) @Nullable Delays delays)
       implements MembershipMessage {}
 
-  /** How long a stable peer has lately stalled and synced. Each is -1 if that is not known. */
+  /**
+   * How long a stable peer has lately stalled and synced, and waited for a core in a second. Each is -1 if that is not known.
+   */
   @Since(7)
-  record Delays(long stallMs, long syncMs) {}
+  record Delays(long stallMs, long syncMs, long coreWaitMs) {}
 
   /** Tells a sentinel that these peers have left the sender without an answer. */
   record Doubt(List<PeerId> peers) implements MembershipMessage {}

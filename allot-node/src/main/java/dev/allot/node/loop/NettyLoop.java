@@ -7,6 +7,9 @@ import dev.allot.env.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -32,6 +35,8 @@ import java.util.function.DoubleConsumer;
 public final class NettyLoop implements Loop, Executor, AutoCloseable {
   /** Long enough to use up a small cgroup quota several times. */
   private static final long CPU_TRIAL_MICROS = 40_000;
+
+  private static final Path SCHEDULER_COUNTS = Path.of("/proc/thread-self/schedstat");
 
   private final EventLoopGroup group = Threads.eventLoop("protocol");
   private final SingleThreadEventLoop thread = (SingleThreadEventLoop) group.next();
@@ -69,6 +74,15 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   @Override
   public long cpuMicros() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
+  }
+
+  @Override
+  public long coreWaitMicros() {
+    try {
+      return Long.parseLong(Files.readString(SCHEDULER_COUNTS).split(" ", 3)[1]) / 1000;
+    } catch (IOException _) {
+      return 0; // Some kernels are built without these counts.
+    }
   }
 
   @Override

@@ -66,7 +66,7 @@ export function peersView(sources, pool) {
   }
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   // A stable peer that is relieved of its shards fails nothing, and the banner names it.
-  const faults = status?.troubles.filter((trouble) => !/\brelieved\b/.test(trouble.what));
+  const faults = status?.troubles.filter((trouble) => !trouble.relieved);
   const troubled = new Set(faults?.map((trouble) => trouble.peer));
   /** @param {Peer} peer */
   const stateOf = (peer) =>

@@ -59,7 +59,7 @@ export interface Status {
   slots_open?: number;
   lanes: LaneStatus[];
   borrowers: { lane: string; slots: number }[];
-  troubles: { peer: string; host: string; what: string }[];
+  troubles: { peer: string; host: string; what: string; relieved?: boolean }[];
   shards: Shard[];
   waiting_for: string[];
   unavailable?: Peer[];

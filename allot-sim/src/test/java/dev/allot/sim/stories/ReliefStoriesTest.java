@@ -51,7 +51,9 @@ class ReliefStoriesTest {
     assertThat(owned()).isZero();
     assertThat(seats()).isEqualTo(seats);
     assertThat(requireNonNull(sick.peer()).slow()).isTrue();
+    assertThat(stage.call(PoolApi::status).troubles()).hasSize(1);
     assertThat(stage.call(PoolApi::status).troubles())
+        .filteredOn(trouble -> Boolean.TRUE.equals(trouble.relieved()))
         .singleElement()
         .asString()
         .contains(member().host(), "is relieved", cause.symptom());
@@ -117,6 +119,31 @@ class ReliefStoriesTest {
     }
 
     assertThat(work(30_000, () -> !relieved().isEmpty())).isEqualTo(30_000);
+  }
+
+  @Test
+  void peersThatAllWaitForCoresKeepTheirDutiesThoughOneWaitsLongerAtATime() {
+    stage.world.machines().forEach(machine -> machine.setCoreWaits(2, 8));
+    sick.machine().setCoreWaits(40, 60);
+
+    assertThat(work(30_000, () -> !relieved().isEmpty())).isEqualTo(30_000);
+  }
+
+  @Test
+  void oneThatAloneWaitsForACoreIsRelieved() {
+    sick.machine().setCoreWaits(40, 60);
+    work(15_000, () -> false);
+
+    assertThat(relieved()).containsExactly(id());
+  }
+
+  @Test
+  void oneThatStallsWithCoresToSpareIsRelievedThoughTheOthersHaveNone() {
+    stage.world.machines().forEach(machine -> machine.setCoreWaits(2, 8));
+    sick.machine().setStalls(40, 60);
+    work(15_000, () -> false);
+
+    assertThat(relieved()).containsExactly(id());
   }
 
   @Test
