@@ -9,11 +9,10 @@ import dev.allot.env.Store;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The disk as one incarnation sees it: its callbacks end when the incarnation does. */
-record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer onSyncMs)
+record ScopedDisk(Store store, StateFile stateFile, Scope scope, SyncTimer timer)
     implements Store, StateFile {
   @Override
   public byte @Nullable [] get(byte[] key) {
@@ -79,18 +78,7 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope, LongConsumer on
 
   @Override
   public void sync(Runnable onDurable) {
-    long beganMicros = idleMicros();
-    store.sync(
-        scope.guard(
-            () -> {
-              onSyncMs.accept((idleMicros() - beganMicros) / 1000);
-              onDurable.run();
-            }));
-  }
-
-  /** It stands still while the loop works, which delays the news of a sync and not the disk. */
-  private long idleMicros() {
-    return scope.nowMicros() - scope.cpuMicros();
+    store.sync(scope.guard(timer.timing(onDurable)));
   }
 
   @Override
