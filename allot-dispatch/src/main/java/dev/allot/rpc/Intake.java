@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class Intake {
   private static final long MAX_HOLD_MS = 1_000;
 
   private static final long ANSWER_WITHIN_MS = 1_400;
+  private static final double WEIGHT = 2;
+
   private static final long LEAST_HOLD_MS = 200;
 
   private static final long TICK_MICROS = 20_000;
@@ -44,6 +47,7 @@ final class Intake {
   private final Loop loop;
   private final Supplier<LaneTree> tree;
   private final IntFunction<@Nullable Shard> shards;
+  private final LongSupplier reportDelayMicros;
   private final SharedSpace space = new SharedSpace(MAX_BYTES);
   private final Map<Integer, IntakeLine> lines = new LinkedHashMap<>();
   private final Set<IntakeLine> backlogged = new LinkedHashSet<>();
@@ -67,7 +71,8 @@ final class Intake {
     }
   }
 
-  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards) {
+  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards, LongSupplier reportDelayMicros) {
+ this.reportDelayMicros = reportDelayMicros;
     this.loop = loop;
     this.tree = tree;
     this.shards = shards;
@@ -130,7 +135,7 @@ final class Intake {
   private void advance() {
     if (!stepDue && !backlogged.isEmpty()) {
       stepDue = true;
-      loop.inBulk(this, this::step);
+      loop.inBulk(this, WEIGHT, this::step);
     }
   }
 
@@ -249,7 +254,7 @@ final class Intake {
   private void tick(long elapsedMicros) {
     rate.observe(
         loop.nowMicros(),
-        elapsedMicros - TICK_MICROS,
+        elapsedMicros - TICK_MICROS + reportDelayMicros.getAsLong(),
         newResults(),
         backlogged.stream().anyMatch(IntakeLine::starved));
     if (sharedByVersion != tree.get().version()) {
