@@ -42,7 +42,6 @@ public final class Dispatcher {
   private final Limits limits;
   private final Gossip gossip;
   private final Homed homed;
-  private final ReportLine reports;
   private final Pace pace;
   private final TrackRecords trackRecords;
   private final SharedCommits commits;
@@ -60,7 +59,6 @@ public final class Dispatcher {
     treasury = new Treasury(context.loop(), router, loadTable, transfers, propose);
     gossip = new Gossip(context, router, loadTable);
     homed = new Homed(context.loop(), router);
-    reports = new ReportLine(context.loop(), this::read);
     limits = new Limits(router, loadTable);
     Scheduling.Parts parts =
         new Scheduling.Parts(
@@ -137,8 +135,13 @@ public final class Dispatcher {
   public void receive(PeerId from, OwnerMessage message) {
     switch (message) {
       case OwnerMessage.Report report -> {
-        reports.receive(from, report);
-        return;
+        Shard shard = shard(report.shard());
+        if (shard != null) {
+          shard.receive(from, report);
+        }
+        if (report.offer() != null) {
+          scheduler.offered(List.of(report.offer()), report.shard());
+        }
       }
       case OwnerMessage.Noticed noticed -> {
         Shard shard = shard(noticed.shard());
@@ -166,22 +169,6 @@ public final class Dispatcher {
       case OwnerMessage.Price price -> scheduler.priced(from, price);
     }
     scheduleRound();
-  }
-
-  private void read(PeerId worker, OwnerMessage.Report report) {
-    Shard shard = shard(report.shard());
-    if (shard != null) {
-      shard.receive(worker, report);
-    }
-    if (report.offer() != null) {
-      scheduler.offered(List.of(report.offer()), report.shard());
-    }
-    scheduleRound();
-  }
-
-  /** How long workers' reports have to wait for this peer's time. */
-  public long reportDelayMicros() {
-    return reports.delayMicros();
   }
 
   public void receive(PeerId from, DispatchMessage message) {

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,6 @@ final class Intake {
   private static final long MAX_HOLD_MS = 1_000;
 
   private static final long ANSWER_WITHIN_MS = 1_400;
-  private static final double WEIGHT = 2;
-
   private static final long LEAST_HOLD_MS = 200;
 
   private static final long TICK_MICROS = 20_000;
@@ -47,7 +44,6 @@ final class Intake {
   private final Loop loop;
   private final Supplier<LaneTree> tree;
   private final IntFunction<@Nullable Shard> shards;
-  private final LongSupplier reportDelayMicros;
   private final SharedSpace space = new SharedSpace(MAX_BYTES);
   private final Map<Integer, IntakeLine> lines = new LinkedHashMap<>();
   private final Set<IntakeLine> backlogged = new LinkedHashSet<>();
@@ -71,8 +67,7 @@ final class Intake {
     }
   }
 
-  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards, LongSupplier reportDelayMicros) {
- this.reportDelayMicros = reportDelayMicros;
+  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards) {
     this.loop = loop;
     this.tree = tree;
     this.shards = shards;
@@ -135,7 +130,7 @@ final class Intake {
   private void advance() {
     if (!stepDue && !backlogged.isEmpty()) {
       stepDue = true;
-      loop.inBulk(this, WEIGHT, this::step);
+      loop.inBulk(this, this::step);
     }
   }
 
@@ -254,7 +249,7 @@ final class Intake {
   private void tick(long elapsedMicros) {
     rate.observe(
         loop.nowMicros(),
-        elapsedMicros - TICK_MICROS + reportDelayMicros.getAsLong(),
+        elapsedMicros - TICK_MICROS,
         newResults(),
         backlogged.stream().anyMatch(IntakeLine::starved));
     if (sharedByVersion != tree.get().version()) {
