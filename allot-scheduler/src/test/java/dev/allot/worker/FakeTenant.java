@@ -14,6 +14,7 @@ final class FakeTenant implements Tenant {
   Urgency urgency;
   Map<String, Integer> devices = Map.of();
   double speed = 1;
+  Runnable onSpeed = () -> {};
   long heldMb;
   long ceilingMb;
   long atCeilingForMs = -1;
@@ -105,6 +106,7 @@ final class FakeTenant implements Tenant {
 
   @Override
   public void setSpeed(double next, int lender) {
+    onSpeed.run();
     speed = next;
   }
 

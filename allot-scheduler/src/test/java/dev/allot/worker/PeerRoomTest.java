@@ -44,6 +44,53 @@ class PeerRoomTest {
   }
 
   @Test
+  void aBurstOfLendersOnALargePeerCostsFewRoundsOfSpeeds() {
+    PeerRoom large = new PeerRoom(loop, 640, () -> 1_000_000, devices);
+    List<FakeTenant> tasks = fillLarge(large);
+    int[] rounds = {0};
+    tasks.getFirst().onSpeed = () -> rounds[0]++;
+
+    for (int i = 0; i < 200; i++) {
+      tasks.add(lender());
+      assertThat(large.admit(tasks.getLast())).isNull();
+      assertThat(tasks.stream().mapToDouble(task -> task.speed).sum()).isLessThan(640.001);
+    }
+
+    assertThat(rounds[0]).as("two calls a round").isLessThanOrEqualTo(2 * 6);
+    loop.runForMs(100);
+    assertThat(tasks.stream().mapToDouble(task -> task.speed).sum()).isCloseTo(640, within(0.01));
+  }
+
+  @Test
+  void aLargePeerThatIsSlowToSetSpeedsSpendsATenthOfItsTimeOnThem() {
+    PeerRoom large = new PeerRoom(loop, 640, () -> 1_000_000, devices);
+    FakeTenant borrower = fillLarge(large).getFirst();
+    large.admit(lender());
+    long[] workMs = {0};
+    borrower.onSpeed =
+        () -> {
+          loop.stallMs(40);
+          workMs[0] += 40;
+        };
+
+    while (loop.nowMs() < 10_000) {
+      large.rebalance();
+      loop.stallMs(1);
+    }
+
+    assertThat(workMs[0]).isBetween(900L, 1_100L);
+  }
+
+  private static List<FakeTenant> fillLarge(PeerRoom large) {
+    List<FakeTenant> tasks = new ArrayList<>();
+    while (large.freeSlots() > 0) {
+      tasks.add(new FakeTenant(1, 1, 750, borrowing(0.25f), Urgency.BORROWS));
+      assertThat(large.admit(tasks.getLast())).isNull();
+    }
+    return tasks;
+  }
+
+  @Test
   void aPeerThatKeepsHeadroomLetsNoBacklogCrowdItsLastMemory() {
     keepHeadroomAfterASureTaskOf(1_000);
     fill(600);
