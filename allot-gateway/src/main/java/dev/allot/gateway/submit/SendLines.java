@@ -58,6 +58,12 @@ final class SendLines {
     return window == null || window.unanswered < (narrowed(window) ? window.limit : MOST);
   }
 
+  /** Those of all the lane's requests here. */
+  long unanswered(String lane) {
+    Window window = byLane.get(lane);
+    return window == null ? 0 : window.unanswered;
+  }
+
   void sent(String lane, int tasks) {
     byLane.computeIfAbsent(lane, _ -> new Window()).unanswered += tasks;
   }

@@ -131,6 +131,7 @@ public final class Submitter {
         new SerialPieces<>(
             this::call,
             (piece, error) -> fail(piece.items, Submission.Status.REFUSED, error, false));
+    private final Resends resends = new Resends(context.loop(), this::worthResending);
     private final long firstOrigin = context.random().nextLong();
 
     private LaneTree lanes = router.view().poolConfig().lanes();
@@ -459,12 +460,23 @@ public final class Submitter {
     private void call(int shard, Piece piece) {
       List<Item> items = piece.items;
       List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
+      call(shard, items, sent);
+    }
+
+    /** A lane that has other requests here is a flood, and is told so at once. */
+    private boolean worthResending() {
+      return lines.unanswered(window) <= unanswered && tokenHolds(_ -> {});
+    }
+
+    private void call(int shard, List<Item> items, List<NewTask> sent) {
+      resends.sent();
       rpc.call(
           shard,
           new Request.Submit(router.view().level() >= 7 ? NewTask.pack(sent) : sent),
           0,
           Response.Admissions.class,
           admissions -> {
+            resends.answered();
             List<Item> moved = new ArrayList<>();
             for (int i = 0; i < items.size(); i++) {
               Admitted admitted = admissions.tasks().get(i);
@@ -487,13 +499,23 @@ public final class Submitter {
             }
           },
           failure -> {
-            Submission.Status status =
-                failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
-            if (jobs().anyInOrder()) {
-              serial.answered(shard, failure.toError());
+            if (failure.overloaded() && !failure.mayHaveActed()) {
+              resends.turnedAway(
+                  () -> call(shard, items, sent), () -> failed(shard, items, failure));
+            } else {
+              resends.answered();
+              failed(shard, items, failure);
             }
-            fail(items, status, failure.toError(), failure.overloaded());
           });
+    }
+
+    private void failed(int shard, List<Item> items, RpcClient.Failure failure) {
+      Submission.Status status =
+          failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
+      if (jobs().anyInOrder()) {
+        serial.answered(shard, failure.toError());
+      }
+      fail(items, status, failure.toError(), failure.overloaded());
     }
 
     /** Why one of these is not stored yet, or null if none is worth sending again. */
