@@ -55,3 +55,13 @@ The waits show only that the machine was busy. The p99 was 21 ms before the faul
 
 A tester restarted, killed and drained a relieved peer of five under load, and killed another beside it. All 452 answers were right. Tasks that fitted only that peer ran there, and a client that knew only its URL was served.
 When five stable peers, three workers and a surge shared two cores, two stable peers were relieved though none was faulty. The kernel starves such peers unevenly, and each sees only that it stalls.
+
+## Peers that are all short of cores
+
+Beats now also carry how long the protocol thread waited for a core in a second, from the kernel's own count. On saturated cores that was 500 to 650 ms for each of three peers.
+If it is 100 ms or more for a peer and for its neighbours' median, its stalls and syncs are not judged: the kernel delays most the thread that has most to do, and a successor would fare no better.
+A peer that alone lacks a core is still relieved, and so is one that stalls without waiting for one. A frozen peer that shares crowded cores with the others is not, unless its round trips show it.
+
+Only reasoned about: taking those waits out of each stall. Collections on crowded cores take 25 to 160 ms, count as no wait, and would still have marked the busiest peer.
+
+Timing every sync read the thread's CPU time twice, which was 4% of a stable peer's protocol thread in a pool of 4,000 workers. One sync in 50 ms is timed now.

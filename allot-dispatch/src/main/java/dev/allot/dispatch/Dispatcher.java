@@ -92,6 +92,11 @@ public final class Dispatcher {
     return owned == null ? null : owned.shard;
   }
 
+  /** Whether starts have lately been held back for lack of this peer's time. */
+  public boolean holdsBack() {
+    return scheduler.holdsBack();
+  }
+
   public LaneReadings load() {
     return scheduler.readings();
   }

@@ -215,6 +215,10 @@ final class Scheduling {
         join(owned).parts.values().stream().mapToLong(BudgetedPart::wantedSlots).sum());
   }
 
+  boolean holdsBack() {
+    return parts.holdsBack();
+  }
+
   LaneReadings readings() {
     return pool;
   }

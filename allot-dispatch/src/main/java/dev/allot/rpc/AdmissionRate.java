@@ -10,6 +10,9 @@ final class AdmissionRate {
   private static final double MOST = 250_000;
   private static final double LEAST = 2_500;
 
+  /** On a slow machine the usual least would leave next to no time for starts. */
+  private static final double LEAST_WHILE_HELD_BACK = 400;
+
   /** A loop that finishes fewer tasks than this has no rate of results to protect. */
   private static final double BUSY = 4_000;
 
@@ -44,6 +47,7 @@ final class AdmissionRate {
   private long admitted;
   private long finished;
   private double finishedPerSecond;
+  private boolean startsHeldBack;
   private int latePeriods;
   private int calmPeriods;
 
@@ -61,7 +65,7 @@ final class AdmissionRate {
    * the disks, since a loop is also late on a crowded machine, which holding back does not mend.
    */
   boolean strict() {
-    return finishedPerSecond >= BUSY;
+    return finishedPerSecond >= BUSY || startsHeldBack;
   }
 
   /** Whether the rate is held down, and so says how long a line will take. */
@@ -85,8 +89,10 @@ final class AdmissionRate {
    * Takes in how late a timer ran, and how many tasks have finished since the last one.
    *
    * @param starved whether some lane whose tasks are held back has none waiting to start
+   * @param heldBack whether starts give way to a saturated loop, whose time new tasks must not take
    */
-  void observe(long nowMicros, long timerLateMicros, long newResults, boolean starved) {
+  void observe(long nowMicros, long timerLateMicros, long newResults, boolean starved, boolean heldBack) {
+    startsHeldBack = heldBack;
     lateMicros += timerLateMicros;
     timers++;
     if (timerLateMicros > LATE_MICROS && !strict()) {
@@ -113,7 +119,8 @@ final class AdmissionRate {
       perSecond = Math.min(MOST, perSecond * (1 + INCREASE_PER_CALM_PERIOD * calmPeriods));
     } else if (perSecond < MOST || latePeriods > LATE_PERIODS_BORNE) {
       calmPeriods = 0;
-      double floor = Math.max(LEAST, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
+      double least = startsHeldBack ? LEAST_WHILE_HELD_BACK : LEAST;
+      double floor = Math.max(least, (starved ? GAIN_WHILE_STARVED : 1) * finishedPerSecond);
       perSecond =
           Math.min(MOST, Math.max(floor, DECREASE * Math.min(perSecond, admitted / seconds)));
     }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -44,6 +45,7 @@ final class Intake {
   private final Loop loop;
   private final Supplier<LaneTree> tree;
   private final IntFunction<@Nullable Shard> shards;
+  private final BooleanSupplier startsHeldBack;
   private final SharedSpace space = new SharedSpace(MAX_BYTES);
   private final Map<Integer, IntakeLine> lines = new LinkedHashMap<>();
   private final Set<IntakeLine> backlogged = new LinkedHashSet<>();
@@ -67,7 +69,8 @@ final class Intake {
     }
   }
 
-  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards) {
+  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards, BooleanSupplier startsHeldBack) {
+ this.startsHeldBack = startsHeldBack;
     this.loop = loop;
     this.tree = tree;
     this.shards = shards;
@@ -251,7 +254,8 @@ final class Intake {
         loop.nowMicros(),
         elapsedMicros - TICK_MICROS,
         newResults(),
-        backlogged.stream().anyMatch(IntakeLine::starved));
+        backlogged.stream().anyMatch(IntakeLine::starved),
+ startsHeldBack.getAsBoolean());
     if (sharedByVersion != tree.get().version()) {
       sharedByVersion = tree.get().version();
       IntakeLine.share(lines.values(), tree.get());

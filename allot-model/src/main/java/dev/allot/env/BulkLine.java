@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
 public final class BulkLine {
   private static final long SHORTEST_SLICE_MICROS = 1_000;
 
-  /** A pause of the whole process also counts as other work. */
-  private static final long LONGEST_SLICE_MICROS = 20_000;
+  /** An urgent start waits for about seven turns, on several peers. */
+  private static final long LONGEST_SLICE_MICROS = 4_000;
 
   /** So that a slice also ends, and owners take turns, where steps take no time. */
   private static final long LEAST_STEP_MICROS = 10;

@@ -346,8 +346,9 @@ public final class Meter {
     return transit.turnsOver();
   }
 
-  public boolean windowFull() {
-    return transit.windowFull(runningSlots);
+  /** Whether more claims would spend longer than this in transit. */
+  public boolean windowFull(double allowedMs) {
+    return transit.windowFull(runningSlots, allowedMs);
   }
 
   /** The slots of the claims that are not silent. */

@@ -19,10 +19,8 @@ final class Transit {
 
   private static final double HICCUP_MS = 25;
 
-  /** The window: claims in transit may be this many, and what ends in {@link #MAX_TRANSIT_MS}. */
+  /** The window: claims in transit may be this many, and what ends in the time that is allowed. */
   private static final int FREE_TRANSIT_SLOTS = 8;
-
-  private static final double MAX_TRANSIT_MS = 1_000;
 
   // Sums that fade: slot-time claimed, the part of it that ended runs spent in transit, and their
   // slots.
@@ -31,7 +29,7 @@ final class Transit {
   private double endedSlots;
 
   private double efficiency = 1;
-  private double windowSlots;
+  private double endedSlotsPerMs;
   private double quickestMs = Double.POSITIVE_INFINITY;
 
   void claimed(double slotMs) {
@@ -49,7 +47,7 @@ final class Transit {
         anyRuns || endedSlots >= 1
             ? Math.clamp(1 - transitMs / (claimedMs + 1), LEAST_EFFICIENCY, 1)
             : 1;
-    windowSlots = endedSlots * MAX_TRANSIT_MS / SMOOTHING_MS;
+    endedSlotsPerMs = endedSlots / SMOOTHING_MS;
     double kept = Math.max(0, 1 - elapsedMs / SMOOTHING_MS);
     claimedMs *= kept;
     transitMs *= kept;
@@ -75,7 +73,7 @@ final class Transit {
   }
 
   /** Whether more claims would only lengthen those queues. */
-  boolean windowFull(long runningSlots) {
-    return runningSlots * (1 - efficiency) > windowSlots + FREE_TRANSIT_SLOTS;
+  boolean windowFull(long runningSlots, double allowedMs) {
+    return runningSlots * (1 - efficiency) > endedSlotsPerMs * allowedMs + FREE_TRANSIT_SLOTS;
   }
 }

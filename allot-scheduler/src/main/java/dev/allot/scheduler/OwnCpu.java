@@ -14,10 +14,20 @@ public final class OwnCpu {
   /** Pacing empties the queues, and must not end as soon as it works. */
   private static final long SHORT_FOR_MS = 2_000;
 
+  // The claims in transit are ahead of an urgent task at every hop, and a thread that is this busy
+  // gains nothing by more of them. See journal/short-turns.md.
+  private static final double SATURATED_FROM = 0.85;
+  private static final double LEAST_TRANSIT_MS = 70;
+  private static final double MOST_TRANSIT_MS = 1_000;
+  private static final double NARROWED = 0.25;
+  private static final double WIDENED = 1.3;
+
   private final Loop loop;
   private long measuredAtMicros;
   private long usedMicros;
   private double busyPart;
+  private double allowedTransitMs = MOST_TRANSIT_MS;
+  private long holdsBackUntilMs = Long.MIN_VALUE;
   private long shortUntilMs = Long.MIN_VALUE;
 
   public OwnCpu(Loop loop) {
@@ -33,7 +43,29 @@ public final class OwnCpu {
       usedMicros = loop.busyMicros();
       measuredAtMicros += passedMicros;
       busyPart = (double) (usedMicros - beforeMicros) / passedMicros;
+      double factor =
+          busyPart > SATURATED_FROM
+              ? NARROWED
+              : StrictMath.pow(WIDENED, (double) passedMicros / SPAN_MICROS);
+      allowedTransitMs = Math.clamp(factor * allowedTransitMs, LEAST_TRANSIT_MS, MOST_TRANSIT_MS);
     }
+  }
+
+  /** It widens again while the thread has time to spare, as with slow disks or distant workers. */
+  public double allowedTransitMs() {
+    return allowedTransitMs;
+  }
+
+  /** Notes that a task was not started, as its lane's claims take longer than that. */
+  public void claimHeldBack() {
+    if (allowedTransitMs < MOST_TRANSIT_MS) {
+      holdsBackUntilMs = loop.nowMs() + SHORT_FOR_MS;
+    }
+  }
+
+  /** Whether starts have lately been held back to spare this thread. */
+  public boolean holdsBack() {
+    return loop.nowMs() < holdsBackUntilMs;
   }
 
   /** Saving leaves slots idle for a moment. If lanes ask for them all, that needs more cause. */

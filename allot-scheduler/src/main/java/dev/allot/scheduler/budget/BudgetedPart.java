@@ -552,9 +552,17 @@ public final class BudgetedPart {
             ? Math.min(slots, Budgets.spare(Math.max(1, sure(Shape.ANY)), pool.settings(lane)))
             : slots;
     return meter.heldSlots() + meter.efficiency() <= (double) most + Shares.ROUNDING
-        && !meter.windowFull()
+        && !windowFull()
         && !paced()
         && backlog.canFund();
+  }
+
+  private boolean windowFull() {
+    boolean full = meter.windowFull(owner.cpu.allowedTransitMs());
+    if (full) {
+      owner.cpu.claimHeldBack();
+    }
+    return full;
   }
 
   private boolean paced() {

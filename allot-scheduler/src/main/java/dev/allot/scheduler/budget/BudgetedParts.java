@@ -165,6 +165,11 @@ public final class BudgetedParts {
     left.forEach(each -> deciders.offered(each.offer, each.shard));
   }
 
+  /** See {@link OwnCpu#holdsBack}. */
+  public boolean holdsBack() {
+    return cpu.holdsBack();
+  }
+
   /** Whether this owner's messages are dearer than the pool's slots. */
   boolean thrifty() {
     return cpu.worthSaving(pool.full()) && pool.hasSlotsToSpare();

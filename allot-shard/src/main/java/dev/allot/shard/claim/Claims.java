@@ -131,6 +131,9 @@ public final class Claims {
     queue.lanePart.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
     queue.lanePart.meter().told(claim.number(), standing);
+    if (standing.modest() && !queue.lanePart.meter().turnsOver()) {
+      state.cache.batch.useUrgently();
+    }
     // A wait that the task asked for says nothing of the pool.
     if (claim.attempts().size() == 1 && !queue.mayHaveBeenKeptBack() && queue.limit == null) {
       StartWaits.Pending wait =

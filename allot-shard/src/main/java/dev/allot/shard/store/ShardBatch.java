@@ -44,6 +44,7 @@ public final class ShardBatch {
   private int uncommitted;
   private long appendedBytes;
   private boolean used;
+  private boolean urgent;
 
   /** Something in it cannot wait. */
   private boolean pressing;
@@ -242,6 +243,12 @@ public final class ShardBatch {
     }
   }
 
+  /** As {@link #use}, for a start that somebody waits for, which then waits for no other commit. */
+  public void useUrgently() {
+    urgent = true;
+    use();
+  }
+
   long uncommittedBytes() {
     return appendedBytes + bytes;
   }
@@ -257,7 +264,8 @@ public final class ShardBatch {
 
   /** Whether it should be appended in this turn. */
   public boolean due() {
-    return used && ((pressing && uncommitted < MAX_UNCOMMITTED) || bytes >= MAX_GATHERED_BYTES);
+    int most = (urgent ? 2 : 1) * MAX_UNCOMMITTED;
+    return used && ((pressing && uncommitted < most) || bytes >= MAX_GATHERED_BYTES);
   }
 
   public void append() {
@@ -271,6 +279,7 @@ public final class ShardBatch {
     bytes = 0;
     used = false;
     pressing = false;
+    urgent = false;
     number++;
     uncommitted++;
     write(writes, () -> committed(actions, size));

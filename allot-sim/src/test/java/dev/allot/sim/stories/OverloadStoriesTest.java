@@ -2,6 +2,7 @@ package dev.allot.sim.stories;
 
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -23,6 +24,9 @@ import dev.allot.rpc.Response;
 import dev.allot.shard.ShardFacts;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,6 +68,58 @@ class OverloadStoriesTest {
     assertThat(flood.longestMs).isLessThan(2_000);
     flood.assertAnswersAreTrue();
     return rate;
+  }
+
+  @Test
+  @Tag("sweep")
+  void aQuietLaneStartsQuicklyThoughAFloodHasSlotsForFarMoreThanThePeersCanStart() {
+    Stage stage = new Stage(1, LANES, peers(3, 2_000));
+    stage.world.watch(new CostlyWork());
+    new Flood(stage, "a", 100_000);
+    stage.world.runForMs(8_000);
+    int before = stage.runs(_ -> true).size();
+    long fromMs = stage.world.nowMs();
+    for (int i = 0; i < 80; i++) {
+      TaskRequest task =
+          Stage.sleep("quiet", 1).toBuilder().key("" + stage.world.nowMs()).build();
+      stage
+          .pool
+          .host(i % 3)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(List.of(task), reply), Reply.of(_ -> {}, _ -> {}));
+      stage.world.runForMs(50);
+    }
+    stage.world.runForMs(1_000);
+
+    assertThat(stage.runs(run -> run.request().lane().equals("quiet")))
+        .extracting(run -> run.fromMs() - Long.parseLong(requireNonNull(run.request().key())))
+        .hasSize(80)
+        .allSatisfy(waitMs -> assertThat(waitMs).isLessThan(250));
+    long perMs = (stage.runs(_ -> true).size() - before) / (stage.world.nowMs() - fromMs);
+    assertThat(perMs).as("starts a millisecond, of 10 at best").isGreaterThanOrEqualTo(8);
+  }
+
+  @Test
+  @Tag("sweep")
+  void backlogsThatComeTogetherAreStoredWholeThoughThatTakesSeconds() {
+    List<String> teams = IntStream.range(0, 20).mapToObj(i -> "team" + i).toList();
+    Stage stage = new Stage(1, Maps.toMap(teams, _ -> lane(1)), peers(3, 0));
+    stage.world.watch(new CostlyWork());
+    List<Submission> answers = new ArrayList<>();
+    for (int i = 0; i < teams.size(); i++) {
+      List<TaskRequest> tasks = Collections.nCopies(2_000, Stage.sleep(teams.get(i), 10));
+      stage
+          .pool
+          .host(i % 3)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(tasks, reply), Reply.of(answers::addAll, _ -> {}));
+    }
+
+    assertThat(stage.world.runUntil(() -> answers.size() == 40_000, 10_000)).isTrue();
+
+    assertThat(answers.stream().map(Submission::status).distinct())
+        .containsExactly(Submission.Status.ACCEPTED);
+    assertThat(stage.call(PoolApi::status).lanes()).allMatch(lane -> lane.waiting() == 2_000);
   }
 
   @Test
