@@ -102,7 +102,9 @@ final class AdmissionRate {
     }
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
-      adjust(lateMicros > LATE_MICROS * timers, starved, (nowMicros - periodBeganMicros) / 1e6);
+      // Holding starts back makes the timers punctual, and new tasks would take all that it saves.
+ boolean late = heldBack || lateMicros > LATE_MICROS * timers;
+ adjust(late, starved, (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
       timers = 0;

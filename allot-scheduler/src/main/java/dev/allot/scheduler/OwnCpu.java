@@ -17,10 +17,10 @@ public final class OwnCpu {
   // The claims in transit are ahead of an urgent task at every hop, and a thread that is this busy
   // gains nothing by more of them. See journal/short-turns.md.
   private static final double SATURATED_FROM = 0.85;
-  private static final double LEAST_TRANSIT_MS = 70;
+  private static final double LEAST_TRANSIT_MS = 100;
   private static final double MOST_TRANSIT_MS = 1_000;
   private static final double NARROWED = 0.25;
-  private static final double WIDENED = 1.3;
+  private static final double WIDENED = 1.5;
 
   private final Loop loop;
   private long measuredAtMicros;

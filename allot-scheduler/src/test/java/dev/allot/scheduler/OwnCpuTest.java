@@ -15,7 +15,7 @@ class OwnCpuTest {
     assertThat(cpu.allowedTransitMs()).isEqualTo(1_000);
 
     work(2, 950);
-    assertThat(cpu.allowedTransitMs()).isLessThan(100);
+    assertThat(cpu.allowedTransitMs()).isEqualTo(100);
 
     work(11, 600);
     assertThat(cpu.allowedTransitMs()).isEqualTo(1_000);
