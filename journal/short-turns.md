@@ -21,3 +21,75 @@ A working copy logged each task of the small lane at seven points, and `blackbox
 The door and the disk were not the queue. A start takes about seven turns of some peer's loop, four of them in its commit, and a turn is as long as the claims in transit make it.
 3,000 slots, and the offers ahead of them, kept about 3,900 claims going round where 80 tasks ran at a time. By Little's law, their round takes half a second whatever is served first.
 The protocol thread also had only 30% of a core, as the optimising compiler still took 35 to 45% a minute into the run.
+
+## Options
+
+Each row is one run at ten times the capacity, on those crowded cores. Runs of one build differed by up to a factor of two.
+
+| | Median; p99 | Results a second |
+| --- | --- | --- |
+| Before | 440; 1,060 | 6,000 |
+| Claims limited to what ends in 80 ms, and slices of 4 ms | 200; 364 | **2,000**, of 18,000 accepted |
+| That, and admissions always held to the rate of results | 106; 340 | 9,700 |
+| Reports wait in a line by shard, in steps of 64 and slices of 3 ms | 378; 929 | 7,600 |
+| The same in steps of 24 and slices of 1 ms, with admissions held | 234; 537 | 4,200 |
+
+On a 32-core VM that ran nothing else, but lost up to four cores to its host, three runs gave these p99s and thousands of results a second.
+
+| | p99 | Results | `short-tasks` on four peers: thousands a second | Its worst share error, % |
+| --- | --- | --- | --- | --- |
+| 0.8.0 | 1,197 to 6,386 | 2 to 14 | 28, 24, 37 | 74, 78, 6 |
+| Before | 838 to 1,927 | 4 to 12 | 22, 24, 42 | 79, 78, 7 |
+| The line of reports | 338 to 1,303 | 7 to 14 | 27, 29, 42 | 11, 8, 11 |
+| The window of 80 ms | 348 to 522 | 8 to 11 | 25, 32, 45 | 9, 4, 4 |
+| The window with slices of 20 ms | 300 to 569 | 10 to 13 | | |
+
+The first two rows ran at other times than the rest, so their shares may only show the host's stalls. The line is the commit "Queue a busy owner's reports by shard, as bulk work". We think that it lost because a report is never split, so claims went round in lumps.
+
+**The window was chosen.** `Transit` already had one, of a second. It now narrows only while the owner's thread is over 85% busy, or slow disks and distant workers would close it.
+While it holds starts back, admissions follow the rate of results. The claim of a lane that starts few tasks also no longer waits for one of the shard's two commits to end. That was not measured alone.
+
+**Wrong guesses.**
+
+- That 70% busy was saturated. The window then held the thread there, and `OverloadStoriesTest` lost 23% of its rate.
+- That admissions could keep their floor of 2,500 a second. On a slow machine that left 1,800 results a second in the pool.
+- That late timers would still show saturation. The window makes them punctual, and new tasks took the time that it saved: in one run 13,600 a second came in, and 6,400 finished.
+- That 70 ms was enough. The story's claims take about that long with no queue, and it lost 13 to 15% after an unrelated change.
+
+## Sixty backlogs
+
+On crowded cores, the trace found two collapses.
+
+- **Storing 240,000 tasks took 103 s, and 2.8 million were sent.** Gateways outran the owners, which refused what had waited for a second. The clients sent whole requests again, and spent their parts on the first pieces. `Resends` now finishes a lane's only request, for up to 8 s.
+- **Workers with a sixth of a core spent 43% of their thread on speeds.** A worker rested by its number of tasks, from before the work, and made new speeds for every fifth start of a burst. It now rests nine times as long as the work took, and doubles the room that it slows ahead.
+  The small lane waited there for up to 40 s before any grant. We think that it outgrew its share in a stall, and then needed prices from those workers. That was not traced.
+
+## Measured together
+
+These are three runs in turn on the quiet VM, with caches. The window was still 70 ms, and the third wrong guess was not yet mended. The surge had six cores for three stable peers, and five for five workers.
+
+| | Before | After | Aim |
+| --- | --- | --- | --- |
+| Surge, longest start wait: new; warm | 392 to 968; 457 to 897 | 193 to 334; 173 to 501 | 1,000 |
+| Backlogs at 90% after 10 s: new; warm | 43 to 51; 49 to 57 | 48 to 52; 52 to 57 | 60 |
+| The least of them, % of its due | 8 to 71 | 4 to 75 | 90 |
+| Ten times the capacity: median; p99 | 255 to 262; 665 to 796 | 48 to 97; 252 to 537 | p99 250 |
+| The same: thousands of results a second | 15.2 to 16.4 | 11.5 to 15.6 | No loss |
+| 20,000 offered: thousands of results | 12.3 to 20.8 | **6.4 to 15.1** | No loss |
+| `short-tasks`: thousands a second | 45, 45, 39 | 37, 33, 47 | No loss |
+
+## The lost rate of `short-tasks`
+
+An earlier trial found this release 12 to 22% under 0.8.0. Side by side, in the first three-run table above, it was 22% under, level, and 13% over. For each task, the protocol threads took 65 to 68 µs, against 54 to 74, and the peers allocated 36 to 48 KB, against 31 to 47.
+The optimising compiler took 52 to 102 µs, against 52 to 70. So there is more code to compile, and a run of a minute still measures that. In the profile, the only new cost that stood out was the timing of every sync, at 1 to 2%, which is [now sampled](slow-stable-peers.md#peers-that-are-all-short-of-cores). No run was long enough for warm peers.
+
+## Slots kept busy by 50 ms commands
+
+Four new peers of 16 slots on 16 cores ran 9,600 of `sleep 0.05`, twice. By 50 ms for each, they were 81 to 88% busy the first time, and 91 to 93% the second, before and after alike.
+A run took 53 to 54 ms with its launch, which alone allows 94%. Slots had a run in them for 87 to 94% of the time, and then 97 to 98%. The first second was about half busy, and most of the rest is lost there. Nothing was changed for this.
+
+## What is left
+
+- `FairGate`, `OwnerGates`, `AdmissionRate` and `CommitWindow` all stay. The trace found a small lane's wait in none of them, so one line in their place would not have shortened it.
+- In the last trace, the slowest starts came in the flood's first second.
+- Why some backlogs stay far under their due was not traced.

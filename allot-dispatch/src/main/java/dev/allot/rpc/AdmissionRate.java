@@ -91,7 +91,8 @@ final class AdmissionRate {
    * @param starved whether some lane whose tasks are held back has none waiting to start
    * @param heldBack whether starts give way to a saturated loop, whose time new tasks must not take
    */
-  void observe(long nowMicros, long timerLateMicros, long newResults, boolean starved, boolean heldBack) {
+  void observe(
+      long nowMicros, long timerLateMicros, long newResults, boolean starved, boolean heldBack) {
     startsHeldBack = heldBack;
     lateMicros += timerLateMicros;
     timers++;
@@ -103,8 +104,8 @@ final class AdmissionRate {
     finished += newResults;
     if (nowMicros - periodBeganMicros >= PERIOD_MICROS) {
       // Holding starts back makes the timers punctual, and new tasks would take all that it saves.
- boolean late = heldBack || lateMicros > LATE_MICROS * timers;
- adjust(late, starved, (nowMicros - periodBeganMicros) / 1e6);
+      boolean late = heldBack || lateMicros > LATE_MICROS * timers;
+      adjust(late, starved, (nowMicros - periodBeganMicros) / 1e6);
       periodBeganMicros = nowMicros;
       lateMicros = 0;
       timers = 0;

@@ -69,8 +69,12 @@ final class Intake {
     }
   }
 
-  Intake(Loop loop, Supplier<LaneTree> tree, IntFunction<@Nullable Shard> shards, BooleanSupplier startsHeldBack) {
- this.startsHeldBack = startsHeldBack;
+  Intake(
+      Loop loop,
+      Supplier<LaneTree> tree,
+      IntFunction<@Nullable Shard> shards,
+      BooleanSupplier startsHeldBack) {
+    this.startsHeldBack = startsHeldBack;
     this.loop = loop;
     this.tree = tree;
     this.shards = shards;
@@ -255,7 +259,7 @@ final class Intake {
         elapsedMicros - TICK_MICROS,
         newResults(),
         backlogged.stream().anyMatch(IntakeLine::starved),
- startsHeldBack.getAsBoolean());
+        startsHeldBack.getAsBoolean());
     if (sharedByVersion != tree.get().version()) {
       sharedByVersion = tree.get().version();
       IntakeLine.share(lines.values(), tree.get());

@@ -42,7 +42,12 @@ public final class RpcServer {
     this.router = router;
     this.dispatcher = dispatcher;
     this.runner = runner;
-    intake = new Intake(loop, () -> router.view().poolConfig().lanes(), dispatcher::shard, dispatcher::holdsBack);
+    intake =
+        new Intake(
+            loop,
+            () -> router.view().poolConfig().lanes(),
+            dispatcher::shard,
+            dispatcher::holdsBack);
     feeds = new FeedServer(loop, router, dispatcher);
     loads = new LoadReader(router, dispatcher);
   }

@@ -634,7 +634,7 @@ public final class TeamApi implements PoolApi {
             trouble.peer(),
             trouble.host(),
             "is avoided for some work; a token for the whole pool shows why",
- trouble.relieved());
+            trouble.relieved());
   }
 
   private <T> List<T> own(List<T> entries, Function<T, String> laneOf) {

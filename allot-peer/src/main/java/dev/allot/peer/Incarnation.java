@@ -76,7 +76,8 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     runner = world.runner();
     processLoop = world.loop();
     scope = new Scope(world.loop());
-    ScopedDisk disk = new ScopedDisk(world.store(), world.stateFile(), scope, new SyncTimer(scope, this::synced));
+    ScopedDisk disk =
+        new ScopedDisk(world.store(), world.stateFile(), scope, new SyncTimer(scope, this::synced));
     Credential credential = config.credential();
     PeerId id =
         credential == null

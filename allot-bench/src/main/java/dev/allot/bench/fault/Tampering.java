@@ -88,11 +88,11 @@ final class Tampering {
 
     @Override
     public long coreWaitMicros() {
- return real.loop().coreWaitMicros();
-}
+      return real.loop().coreWaitMicros();
+    }
 
-@Override
-public long cpuMicros() {
+    @Override
+    public long cpuMicros() {
       return real.loop().cpuMicros();
     }
 

@@ -44,7 +44,8 @@ public sealed interface MembershipMessage extends Message {
       implements MembershipMessage {}
 
   /**
-   * How long a stable peer has lately stalled and synced, and waited for a core in a second. Each is -1 if that is not known.
+   * How long a stable peer has lately stalled and synced, and waited for a core in a second. Each
+   * is -1 if that is not known.
    */
   @Since(7)
   record Delays(long stallMs, long syncMs, long coreWaitMs) {}

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
@@ -24,15 +25,14 @@ import dev.allot.rpc.Response;
 import dev.allot.shard.ShardFacts;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,8 +80,7 @@ class OverloadStoriesTest {
     int before = stage.runs(_ -> true).size();
     long fromMs = stage.world.nowMs();
     for (int i = 0; i < 80; i++) {
-      TaskRequest task =
-          Stage.sleep("quiet", 1).toBuilder().key("" + stage.world.nowMs()).build();
+      TaskRequest task = Stage.sleep("quiet", 1).toBuilder().key("" + stage.world.nowMs()).build();
       stage
           .pool
           .host(i % 3)
