@@ -32,3 +32,29 @@ They would take the inserts off the sync thread. But live commits would stall so
 - **Six shards are patched at a time** while under 32 MiB is held, and a turn passes on at once, where it waited for a tick of 50 ms.
 
 History still goes through both logs. RocksDB's cannot be left out, as the redo log is overwritten after 8 MiB, and a lap would then have to wait for a flush.
+
+## Measured
+
+Four stable peers and a worker shared four cores of a busy machine, in JVMs without the trained cache. One was emptied, with 2 million tasks waiting. The other lane sent 20 tasks a second, or 50 in the first run.
+
+| Build | Seconds | Tasks a second | Other lane's p99 to a result, in ms: quiet; filling |
+| --- | --- | --- | --- |
+| Before | 44 | 45,000 | 131; 1,008 |
+| Before, again, with 7% more rows | Stopped unfinished after about 22 | | 48; not read |
+| Packed rows, past the cache | 11.4 | 175,000 | 27; 99 |
+
+The machine's other load differed between the runs, and an earlier run of the build before reached 175,000 too. So these do not show how much the two changes gain, and they were not timed apart. **Both targets are missed here:** the rate, and a p99 within twice the quiet one. No run has had a core for each thread.
+
+In the last run the four cores were 84% busy. Of 38 CPU seconds, the JVMs' compilers took 14.5, the protocol threads 11.1, of which about 5 is what they take when quiet, the receiver's sync thread 4.0, and the sources' reads 3.6. The sync thread's 1 µs a row would allow 500,000 tasks a second. The planner's first rounds, up to eight shards, took 3.9 s, a third of the time.
+
+The patch's rate was not measured. At 3,000 tasks a second the four cores were saturated before the peer returned, and it was whole 28 s after its first seat, from about 20 s away.
+
+Six peers in three zones then kept 300,000 tasks and ran 550 a second, on the same cores beside other tests. That build still patched two shards at a time. The measure is all that the others sent beyond their usual rate, so it includes the absent peer's own work, which had moved to them.
+
+| Absence | Sent while away | Sent in all | Others' tables, before and after |
+| --- | --- | --- | --- |
+| A pause of 5 s | 10 MB | 32 MB | 44 and 40 MB |
+| A kill, and 60 s | 26 MB | 116 MB | 40 and 54 MB |
+| A kill, and 300 s | 178 MB | 425 MB | 54 and 53 MB |
+
+The views came to rest 35, 54 and 81 s after the returns. After both kills the peer was suspected 3 s after its admission, and then relieved for stalling. We did not separate a cold JVM on full cores from the writing of its patches, which go to the store as one write of up to 48 MiB.
