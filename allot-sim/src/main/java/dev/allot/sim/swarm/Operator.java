@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Charges;
+import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Pause;
 import dev.allot.api.PoolStatus;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Watches a pool recover, and gives the operator's word when the pool asks for it. */
 final class Operator {
@@ -269,6 +272,10 @@ final class Operator {
             hostToRead(),
             (api, reply) -> api.charges(null, Charges.By.JOB, 0, Long.MAX_VALUE, reply))
         .filter(charges -> charges.unreachableShards().isEmpty());
+  }
+
+  Optional<JobPage> jobs(JobQuery query, @Nullable String after) {
+    return ask(hostToRead(), (api, reply) -> api.jobPage(query, after, reply));
   }
 
   private <T> Optional<T> ask(SimulatedHost host, BiConsumer<PoolApi, Reply<T>> call) {

@@ -325,6 +325,7 @@ public final class Trial {
       }
     }
     demandThatEveryWaitEnds();
+    new JobLists(pool, operator).demandThatTheyAgree();
   }
 
   /** Until now a shard has passed for whole while it waited for a disk that is gone for good. */
