@@ -40,7 +40,7 @@ class Source:
         record = self.path.stem
         header = self.find(rf"record {record}\(")
         end = self._closing(header.re.pattern)
-        old = header.string[header.end() : end]
+        old = re.sub(r"@Since\(\d+\)", "", header.string[header.end() : end])
         names = re.findall(r"(\w+)\s*(?:,(?![^<]*>)|$)", old)
         body = header.string.index("{", end) + 1
         self._splice(body, body, f"\npublic {record}({old}) {{ this({', '.join(names)}, null); }}")

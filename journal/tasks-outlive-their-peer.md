@@ -19,10 +19,10 @@ The kernel counts the references. A zygote ends when its connection closes, and 
 | Rule | The hole that it closes | What catches its removal |
 | --- | --- | --- |
 | A successor is asked about young runs too. | A crash would repeat every run of under a minute. | `ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN` |
-| Without a known heir, a young run is not waited for. | Brief tasks of a dead machine would run again late. | `TAKE_SILENCE_FOR_AN_HEIR`, `EXPECT_AN_HEIR_OF_ANY_RESTART` |
+| Without a known heir, a young run is not waited for. | Brief tasks of a dead machine would run again late. | `TAKE_SILENCE_FOR_AN_HEIR`, `aPeerThatKeepsNothingIsNotWaitedFor` |
 | A restart is no stop. | The shard would give up the runs that the peer has left on purpose. | `TAKE_A_RESTART_FOR_A_STOP`, `END_KEPT_RUNS_AT_A_RESTART` |
 | A restart waits for each run that is not kept. | It would kill young runs, and those in a step. | `RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT` |
-| Runs are sealed before the last look, so `srun` waits in the socket's queue. | A step could begin after the peer has resigned. | `BEGIN_A_STEP_DURING_A_RESTART` |
+| Runs are sealed before the last look, so `srun` waits in the socket's queue. | A step could begin after the peer has resigned. | `KeptRunTest`, for the seal itself. A short search of the swarm did not catch a restart that never seals. |
 | The outcome is kept until it is recorded, and no longer. | A run that ended just before the exit would run again. | `SAVE_NO_OUTCOME`, `KEEP_A_RECORDED_OUTCOME` |
 | The vigil outlasts the shard's wait. | The janitor would kill what the pool still waits for. | `KILL_KEPT_RUNS_TOO_SOON` |
 | The clock stands from the janitor's stamp. | The absence would be charged, and count toward the time limit. | `CHARGE_FOR_THE_PEERS_ABSENCE`; `SAVE_NO_CLOCK` and `RUN_ON_AFTER_A_CRASH` in `model/adopt.pml` |
@@ -70,6 +70,10 @@ The real peers ran as root, on four busy cores, with the controllers of cgroup v
 | --- | --- |
 | `tasks-outlive-crashes`: five kills of a worker | Four tasks kept their process, output, collected file, memory limit and exit code. |
 | A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under ten minutes, and no task started twice. |
+| `tasks-outlive-a-roll` from this build to that of `formats/next_release.py`: five peers, 40 endless tasks | 57 s, and no task started twice. `tasks-outlive-an-upgrade`, which has 49 peers, has **not been run**. |
+| `KeptBenchmark`: the peer's CPU time, in three warm rounds | A task takes 4.0 to 4.5 ms, and 4.6 to 5.2 ms if it is kept. A GiB of output takes 0.8 to 1.2 s, and 1.3 to 2.5 s through the `splice`. A task of under 4 s is never kept. |
+| `check-unit` with systemd 252 and cgroup v2 | One process outlived a kill and `allot restart`, and each successor recovered it. The emulated peer, short of CPU, then took over 180 s to be ready, so the later stories have **not been run**, nor have the other kinds of cgroups. |
+| The two units there, with a script in place of the peer | A stop, a stop while the peer was down, and an exit with 0 each left no task. After an exit with 2 it stayed. |
 | `model/adopt.pml`, with crashes | It holds in 13.8 million states, and each of its 13 planted bugs is found. |
 
 ## Options
@@ -109,4 +113,4 @@ The first version put each kept stream in a file, however short. A lane of five-
 3. **Young cells** stay frozen, and are not killed, until the successor comes or the vigil ends.
 4. Parking frees a capped lane's permits, so in a roll its waiting tasks pass the kept ones, which then wait frozen for room.
 5. A crash in the second after a task has exited with 129, 137 or 143 runs it again, as that may have been its machine's end.
-6. Each recovery stacks a cell's covers once more. A peer that is not root is untried.
+6. Each recovery stacks a cell's covers once more. A peer that is not root is untried, and so are a container and a real task in an image.

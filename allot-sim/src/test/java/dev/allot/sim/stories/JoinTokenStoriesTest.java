@@ -189,6 +189,26 @@ class JoinTokenStoriesTest {
     assertThat(stage.task(id).attempts()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeptRunOutlivesACrashUnlessItsWorkerIsRevokedMeanwhile(boolean revoked) {
+    thief.machine().commands().keepsRuns = true;
+    TaskRequest once =
+        TaskRequest.builder("rented").command(List.of("sleep", "30")).atMostOnce(true).build();
+    String id = stage.submit(1, once).getFirst();
+    stage.world.runForMs(10_000);
+    thief.machine().crash();
+    if (revoked) {
+      stage.<List<String>>call((api, reply) -> api.revokeWorker(thief.name(), reply));
+    }
+    stage.pool.start(thief);
+    stage.world.runForMs(5_000);
+
+    assertThat(thief.machine().actingCommands()).hasSize(revoked ? 0 : 1);
+    stage.world.runForMs(30_000);
+    assertThat(stage.task(id).state()).isEqualTo(revoked ? Task.State.LOST : Task.State.SUCCEEDED);
+  }
+
   @Test
   void aLongRunIsAdoptedAfterACutAndNotByAnotherCredential() {
     String id =

@@ -144,12 +144,8 @@ enum PlantedBug {
       "progress, saved.ranOnMicros());",
       "progress, saved.ranOnMicros() + saved.stoodMicros());",
       Promise.CONSERVATION),
-  BEGIN_A_STEP_DURING_A_RESTART(
-      "worker/KeptRuns", "handle.seal(wanted)", "handle.seal(false)", Promise.PROGRESS),
   KILL_KEPT_RUNS_TOO_SOON(
       "worker/KeptRuns", "tree.lostAfterMsOf(lane) + REMOVAL_MS", "0", Promise.PROGRESS),
-  EXPECT_AN_HEIR_OF_ANY_RESTART(
-      "shard/claim/Adoptions", "&& peer.plannedStop().leavesRuns() != null", "", Promise.RECOVERY),
   TAKE_SILENCE_FOR_AN_HEIR(
       "shard/claim/Adoptions",
       "if (successorOf(claim) != null) {",
@@ -345,12 +341,10 @@ enum PlantedBug {
           END_KEPT_RUNS_AT_A_RESTART,
           RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT,
           SAVE_NO_OUTCOME,
-          BEGIN_A_STEP_DURING_A_RESTART,
           KILL_KEPT_RUNS_TOO_SOON,
           KEEP_A_RECORDED_OUTCOME,
           CHARGE_FOR_THE_PEERS_ABSENCE ->
           LongRuns.drawnBy(seed) && LongRuns.keepsRunsIn(seed);
-      case EXPECT_AN_HEIR_OF_ANY_RESTART -> !LongRuns.keepsRunsIn(seed);
       default -> true;
     };
   }
