@@ -1,5 +1,7 @@
 package dev.allot.dispatch;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -32,6 +34,9 @@ public final class Dispatcher {
   private static final int TICKS_PER_CHORES = 4;
   private static final int MAX_TROUBLES = 16;
 
+  /** What is left of a tick by then is done at once, as top-ups and gossip must not be late. */
+  private static final long STEPS_WITHIN_MS = 100;
+
   private final Context context;
   private final Router router;
   private final Map<Integer, OwnedShard> shards = new TreeMap<>();
@@ -49,6 +54,8 @@ public final class Dispatcher {
   private boolean roundPending;
   private boolean ticking;
   private long ticks;
+
+  private record Tick(long beganMs, Deque<Integer> shardsLeft, List<ShardLoad> loads) {}
 
   public Dispatcher(Context context, Router router, Consumer<Amendment> propose) {
     this.context = context;
@@ -236,20 +243,51 @@ public final class Dispatcher {
       loadTable.stopListening();
       return;
     }
-    boolean chores = ++ticks % TICKS_PER_CHORES == 0;
+    ticks++;
     loadTable.forgetStale();
-    List<ShardLoad> loads = new ArrayList<>();
-    for (OwnedShard owned : shards.values()) {
-      owned.shard.tick();
-      owned.shard.guarded(
-          () -> {
-            limits.noteEra(owned);
-            ShardLoad load = scheduler.tick(owned, chores);
-            if (owned.shard.writable()) {
-              loads.add(load);
-            }
-          });
+    goOn(new Tick(context.loop().nowMs(), new ArrayDeque<>(shards.keySet()), new ArrayList<>()));
+  }
+
+  /**
+   * With many lanes it takes a step in each turn, so that starts pass between. It is no bulk work,
+   * which would give it one part in a thousand if as many lanes sent tasks.
+   */
+  private void goOn(Tick tick) {
+    boolean inSteps =
+        scheduler.rest() != null && context.loop().nowMs() - tick.beganMs < STEPS_WITHIN_MS;
+    do {
+      if (!tick.shardsLeft.isEmpty()) {
+        tickShard(shards.get(tick.shardsLeft.remove()), tick.loads);
+      } else if (!inSteps || !scheduler.tickSomeLanes()) {
+        end(tick);
+        return;
+      }
+    } while (!inSteps);
+    scheduleRound();
+    context.loop().afterMicros(0, () -> goOn(tick));
+  }
+
+  private boolean chores() {
+    return ticks % TICKS_PER_CHORES == 0;
+  }
+
+  private void tickShard(@Nullable OwnedShard owned, List<ShardLoad> loads) {
+    if (owned == null) {
+      return;
     }
+    owned.shard.tick();
+    owned.shard.guarded(
+        () -> {
+          limits.noteEra(owned);
+          ShardLoad load = scheduler.tick(owned, chores());
+          if (owned.shard.writable()) {
+            loads.add(load);
+          }
+        });
+  }
+
+  private void end(Tick tick) {
+    List<ShardLoad> loads = tick.loads.stream().filter(load -> shards.containsKey(load.shard())).toList();
     DispatchMessage.LoadReport report =
         new DispatchMessage.LoadReport(
             ticks,
@@ -264,14 +302,15 @@ public final class Dispatcher {
     }
     treasury.ration();
     loads.forEach(treasury::askIfLow);
-    if (chores) {
+    if (chores()) {
       transfers.resend();
       treasury.mintIfLow(shards::containsKey);
       shards.values().forEach(owned -> owned.shard.auditRows().archived().ifPresent(propose));
       shards.values().forEach(owned -> owned.shard.tasks().overdueClosing().ifPresent(propose));
     }
     scheduleRound();
-    context.loop().afterMs(Rest.TICK_MS, this::tick);
+    long tookMs = Math.min(STEPS_WITHIN_MS, context.loop().nowMs() - tick.beganMs);
+    context.loop().afterMs(Rest.TICK_MS - tookMs, this::tick);
   }
 
   private @Nullable List<StartDelay> ownDelays() {

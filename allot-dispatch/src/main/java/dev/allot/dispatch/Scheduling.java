@@ -198,6 +198,13 @@ final class Scheduling {
     return owned.load(config, permits.overdrawn(owned));
   }
 
+  /** See {@link Deciders#tickSome}. */
+  boolean tickSomeLanes() {
+    boolean[] more = {false};
+    guarded(() -> more[0] = deciders.tickSome());
+    return more[0];
+  }
+
   /** Reports on the lanes for which this peer decides. */
   List<LaneReport> tickLanes() {
     List<LaneReport> reports = new ArrayList<>();

@@ -54,7 +54,7 @@ final class Decider {
   final int lane;
   final FairOrder order;
 
-  /** What it said in its last tick, and the number of that tick. */
+  /** What it said in its last tick, and the number of that tick; 0 before its first. */
   LaneReport gossip = LaneReport.NONE;
 
   long gossipTick;

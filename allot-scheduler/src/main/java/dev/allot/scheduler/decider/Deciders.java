@@ -1,5 +1,7 @@
 package dev.allot.scheduler.decider;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Scarcity;
@@ -30,6 +32,8 @@ public final class Deciders {
   /** Passing an offer on takes time, and news of other lanes is late. */
   private static final float MARGIN_MS = 300;
 
+  private static final int LANES_IN_STEP = 16;
+
   final DeciderMail mail;
   final AskingTurns turns = new AskingTurns();
 
@@ -49,6 +53,10 @@ public final class Deciders {
   /** The gossip from which the book has each lane's bids, unless it has had later ones. */
   private final Map<Integer, LaneReport> booked = new HashMap<>();
 
+  /** Those that have yet to take part in the present tick. */
+  private final Deque<Decider> due = new ArrayDeque<>();
+
+  private boolean ticking;
   private Rest rest = Rest.NONE;
   private @Nullable DeciderRing groupedBy;
   private long ticks;
@@ -158,30 +166,56 @@ public final class Deciders {
     return rest;
   }
 
-  /** Gives what there is to gossip, which leaves out the lanes that {@link #rest}. */
-  public List<LaneReport> tick() {
+  /** Does a little of the coming {@link #tick} ahead of it. Answers whether more is left. */
+  public boolean tickSome() {
+    tick(LANES_IN_STEP);
+    return !due.isEmpty();
+  }
+
+  private void beginTick() {
+    ticking = true;
     pool.handedOut(slotsInTick);
     slotsInTick = 0;
     ticks++;
     rest = Rest.among(lanes.size(), pool.level());
-    List<Decider> awake = new ArrayList<>();
-    Set<Decider> silent = new HashSet<>();
     for (Decider decider : lanes.values()) {
       if ((decider.lane + ticks) % rest.ticks() == 0 || !decider.rests()) {
+        due.add(decider);
+      }
+    }
+  }
+
+  private void tick(int most) {
+    if (!ticking) {
+      beginTick();
+    }
+    List<Decider> awake = new ArrayList<>();
+    Set<Decider> silent = new HashSet<>();
+    for (int left = most; left > 0 && !due.isEmpty(); left--) {
+      Decider decider = due.remove();
+      if (lanes.get(decider.lane) == decider) {
         (decider.tick() ? awake : silent).add(decider);
       }
     }
-    keepOnly(decider -> !silent.contains(decider));
+    if (most == Integer.MAX_VALUE || !silent.isEmpty()) {
+      keepOnly(decider -> !silent.contains(decider));
+    }
     for (Decider decider : awake) {
       changed.add(decider);
       decider.gossip = decider.report();
       decider.gossipTick = ticks;
     }
+    }
+
+  /** Gives what there is to gossip, which leaves out the lanes that {@link #rest}. */
+  public List<LaneReport> tick() {
+    tick(Integer.MAX_VALUE);
+    ticking = false;
     turns.tick().stream().filter(lanes::containsKey).map(lanes::get).forEach(changed::add);
     List<LaneReport> reports = new ArrayList<>();
     for (Decider decider : lanes.values()) {
       // An owner may miss one report of a peer, so each lane's word is in two.
-      if (ticks - decider.gossipTick <= 1 || pool.level() < 7) {
+      if (decider.gossipTick > 0 && (ticks - decider.gossipTick <= 1 || pool.level() < 7)) {
         reports.add(decider.gossip);
       }
     }
