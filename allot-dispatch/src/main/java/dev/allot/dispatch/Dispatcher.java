@@ -1,7 +1,5 @@
 package dev.allot.dispatch;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Explanation;
@@ -21,7 +19,9 @@ import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Amendment;
 import dev.allot.view.View;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -287,7 +287,8 @@ public final class Dispatcher {
   }
 
   private void end(Tick tick) {
-    List<ShardLoad> loads = tick.loads.stream().filter(load -> shards.containsKey(load.shard())).toList();
+    List<ShardLoad> loads =
+        tick.loads.stream().filter(load -> shards.containsKey(load.shard())).toList();
     DispatchMessage.LoadReport report =
         new DispatchMessage.LoadReport(
             ticks,

@@ -1,7 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Scarcity;
@@ -10,7 +8,9 @@ import dev.allot.task.Offer;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -205,7 +205,7 @@ public final class Deciders {
       decider.gossip = decider.report();
       decider.gossipTick = ticks;
     }
-    }
+  }
 
   /** Gives what there is to gossip, which leaves out the lanes that {@link #rest}. */
   public List<LaneReport> tick() {
