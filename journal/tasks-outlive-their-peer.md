@@ -20,7 +20,7 @@ The kernel counts the references. A zygote ends when its connection closes, and 
 | --- | --- | --- |
 | A successor is asked about young runs too. | A crash would repeat every run of under a minute. | `ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN` |
 | Without a known heir, a young run is not waited for. | Brief tasks of a dead machine would run again late. | `TAKE_SILENCE_FOR_AN_HEIR`, `aPeerThatKeepsNothingIsNotWaitedFor` |
-| A restart is no stop. | The shard would give up the runs that the peer has left on purpose. | `TAKE_A_RESTART_FOR_A_STOP`, `END_KEPT_RUNS_AT_A_RESTART` |
+| A restart is no stop. | The shard would give up the runs that the peer has left on purpose. | `END_KEPT_RUNS_AT_A_RESTART`, and a story for the shard's part, which the swarm missed up to seed 130 |
 | A restart waits for each run that is not kept. | It would kill young runs, and those in a step. | `RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT` |
 | Runs are sealed before the last look, so `srun` waits in the socket's queue. | A step could begin after the peer has resigned. | `KeptRunTest`, for the seal itself. A short search of the swarm did not catch a restart that never seals. |
 | The outcome is kept until it is recorded, and no longer. | A run that ended just before the exit would run again. | `SAVE_NO_OUTCOME`, `KEEP_A_RECORDED_OUTCOME` |

@@ -131,8 +131,6 @@ enum PlantedBug {
       "return Claim.Heir.PRESENT;",
       "return Claim.Heir.UNKNOWN;",
       Promise.PROGRESS),
-  TAKE_A_RESTART_FOR_A_STOP(
-      "shard/claim/Adoptions", "return restarts ?", "return false ?", Promise.PROGRESS),
   END_KEPT_RUNS_AT_A_RESTART(
       "worker/Orphans", "runs.removeIf(run -> run.run().outlivesProcess());", "", Promise.PROGRESS),
   RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT(
@@ -337,7 +335,6 @@ enum PlantedBug {
           TRIM_WHAT_THE_ABSENT_NEED ->
           RepairEnding.ABSENCE.drawnBy(seed);
       case ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN,
-          TAKE_A_RESTART_FOR_A_STOP,
           END_KEPT_RUNS_AT_A_RESTART,
           RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT,
           SAVE_NO_OUTCOME,
