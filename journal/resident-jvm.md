@@ -10,13 +10,13 @@ Each part of the caller's world is right by one of five means:
 
 | Part | Means |
 | --- | --- |
-| Account, groups, capabilities, namespaces, root, cgroup, limits, cores, time zone, build | They must equal the resident's own. A user has at most four residents. |
+| Account, groups, capabilities, namespaces, root, cgroup, limits, cores, priority, time zone, build | They must equal the resident's own. A user has at most four residents. |
 | Working folder, umask | The command's thread has its own, by `unshare(CLONE_FS)`. So the kernel resolves relative paths, and errors name them as typed. |
 | Standard streams | The launcher reads and writes them on request. The resident never has them, so it cannot hold a pipe open, and offsets, terminals and job control are the caller's. |
 | Variables, signals, exit hooks, absolute paths, the end of the process | `CallingProcess`. Every request to a pool first asks whether its caller is gone. `SharedJvmTest` finds code that asks the JVM in its place. |
 | `/dev/stdin`, `/dev/fd/63`, devices, named pipes, links to those | Declined. Every word is tried as a path, so no option can be forgotten. |
 
-What still differs: a command that is stopped by Ctrl-Z goes on until its next output, `nice` does not reach it, SIGQUIT prints no threads, and the commands share one heap of 2 GB.
+What still differs: a command that is stopped by Ctrl-Z goes on until its next output, `ionice` and the kernel's keyring are those of the caller that started the resident, SIGQUIT prints no threads, a failed read of the input does not name its cause, and the commands share one heap of 2 GB and one limit on open files.
 
 ## Options that were only reasoned about
 
@@ -60,7 +60,24 @@ Bash caused most of the bugs. They showed in tests that run a command both ways,
 - A trap is held back if its signal comes just before a read or a `wait`. So every read has a time limit. A signal that comes within microseconds before a `printf` to a full pipe still waits for the reader, or for a second signal.
 - `wait` for a process substitution gave -1 twice in 1,800 calls under load, and `squeue` then exited with 1 after printing everything. The launcher now reads `dd`'s report.
 - `BufferedOutputStream` repeats a write that failed, which gave `squeue >/dev/full` a message that it does not have in a new JVM.
-- An `sbatch` that was stopped while it sent an array waited for ever for its next turn, since its JVM used to end. In a resident that kept a thread and a folder, so the wait now yields to an interrupt. This was found by reading, and has no test.
+- An `sbatch` that was stopped while it sent an array waited for ever for its next turn, since its JVM used to end. In a resident that kept a thread and a folder, so the wait now yields to an interrupt. This was found by reading.
+
+## What a tester found
+
+A model that had not written the code tried it on a pool over HTTPS. Each mend has a test that failed before it.
+
+| Trial | What happened | Mend |
+| --- | --- | --- |
+| The `dd` of uutils 0.0.17, and `squeue >>log` | It emptied the file. | No resident starts unless `dd` is GNU's. Later uutils were not at hand, and BusyBox's passed. A check of behaviour could not show that a `dd` never cuts off what another process appends. |
+| The account reaches its limit of processes for one call | The thread that reads calls died. Every later command waited 10 s, and the resident never counted as idle. | That call alone is dropped. |
+| SIGSTOP to the resident during a command | The command hung in silence and ignored SIGTERM, so `timeout` did not end it. | The launcher says so, and a signal ends it. |
+| SIGKILL to the resident while `sbatch` waits for input | The launcher did not notice. After a signal it left a `dd` that ignored signals and held all three streams. | The launcher watches the resident, and ends its own `dd`. |
+| SIGTERM to `submit --array` or `--each-line` | `ExitGuard` waited for the JVM's end, and kept a thread, the caller's folder and its files. | It waits until the caller is gone. |
+| `nice` or `chrt --idle` on the commands that start it | All later commands ran at that priority. | Priority and `oom_score_adj` must equal the resident's. |
+
+These held: bash 4.4 and 5.0, exported shell options, a second account, a CA or token that changed between calls, a new `commands.jar` under a waiting `sbatch -W`, and Ctrl-C and Ctrl-Z on a terminal. In 45 s, six loops made 1,156 `sbatch` calls and signalled half of them, while the resident was killed or stopped every few seconds. No job was stored twice or with another's folder, and each call that succeeded named its own job.
+
+`.ci/check-slurm` once failed with "pid is not a child of this shell". Bash forgets a finished job's exit code when a later child gets the same process id, which a small PID namespace reproduced, and a busy machine uses up its 32,768 ids within the check. The check now counts the names that passed.
 
 ## Warming up
 

@@ -101,6 +101,19 @@ class Residents(SlurmTestCase):
     def runs(pid: int) -> bool:
         return Path(f"/proc/{pid}/root").exists()
 
+    def holds_nothing(self) -> bool:
+        resident = f"/proc/{self.residents()[-1]}"
+        held = self.bash(f"readlink {resident}/fd/* {resident}/task/*/cwd").stdout
+        return "0.calls" in held and "pipe:" not in held and str(self.work) not in held
+
+    def start_reading(self) -> "subprocess.Popen[str]":
+        sbatch = self.start("sbatch -J half")
+        assert sbatch.stdin is not None
+        # More than a pipe holds, so it is reading by now.
+        sbatch.stdin.write("#!/bin/sh\n" + "# more\n" * 20_000)
+        sbatch.stdin.flush()
+        return sbatch
+
     def test_a_job_gets_the_callers_folder_variables_umask_and_limits(self) -> None:
         (self.work / "é x").mkdir()
         (self.work / "é x/job").write_text(
@@ -170,20 +183,29 @@ class Residents(SlurmTestCase):
         self.assertEqual((self.own / f"allot-{os.geteuid()}").stat().st_mode & 0o777, 0o700)
         os.kill(self.residents()[0], signal.SIGKILL)
         self.until(lambda: self.jvms_of("squeue 7>held 8<.") == 0)
-        resident = Path(f"/proc/{self.residents()[-1]}")
+        self.until(self.holds_nothing)
 
-        def held() -> str:
-            return self.bash(f"readlink {resident}/fd/* {resident}/task/*/cwd").stdout
+    def test_a_job_that_is_stopped_while_it_is_sent_leaves_nothing_in_it(self) -> None:
+        self.addCleanup(self.ok, "scancel -n wide")
+        sbatch = self.start("sbatch -W -H -J wide -a 1-100000 --wrap true")
+        self.until(lambda: '"wide' in self.ok("allot job list --json"))
+        sbatch.terminate()
+        self.assertEqual(sbatch.wait(), 143)
+        self.until(self.holds_nothing)
 
-        self.until(lambda: "pipe:" not in held() and str(self.work) not in held())
+        with socket.socket() as deaf:
+            deaf.bind(("127.0.0.1", 0))
+            url = f"http://127.0.0.1:{deaf.getsockname()[1]}"
+            submit = self.start("allot submit --lane batch --array 1-3 true", ALLOT_URL=url)
+            assert submit.stderr is not None
+            self.assertIn("trying again", submit.stderr.readline())
+            submit.terminate()
+            self.assertIn("0 of 3 tasks", submit.stderr.read())
+        self.until(self.holds_nothing)
 
     def test_a_signal_ends_it_as_it_ends_a_jvm(self) -> None:
         for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL:
-            sbatch = self.start("sbatch -J half")
-            assert sbatch.stdin is not None
-            # More than a pipe holds, so it is reading by now.
-            sbatch.stdin.write("#!/bin/sh\n" + "# more\n" * 20_000)
-            sbatch.stdin.flush()
+            sbatch = self.start_reading()
             sbatch.send_signal(number)
             self.assertEqual(sbatch.wait(), -9 if number == signal.SIGKILL else 128 + number)
             with self.assertRaises(BrokenPipeError):
@@ -225,6 +247,46 @@ class Residents(SlurmTestCase):
         self.assertIn("may or may not have taken effect", sbatch.communicate()[1])
         self.assertEqual(sbatch.returncode, 1)
         self.assertEqual(self.ok("squeue -h -n once -o %j"), "once\n")
+
+    def test_a_command_that_waits_for_input_ends_with_its_resident(self) -> None:
+        sbatch = self.start_reading()
+        assert sbatch.stderr is not None
+        self.ok("squeue")
+        os.kill(self.residents()[0], signal.SIGKILL)
+        self.assertEqual(sbatch.wait(60), 1)
+        # This ends only once no process has the stream.
+        self.assertIn("may or may not have taken effect", sbatch.stderr.read())
+
+    def test_a_command_whose_resident_is_stopped_says_so_and_yields_to_a_signal(self) -> None:
+        self.addCleanup(self.ok, "scancel -n paused")
+        ended, patient = (self.start("sbatch -W -H -J paused --wrap true") for _ in range(2))
+        for sbatch in ended, patient:
+            assert sbatch.stdout is not None
+            self.assertIn("Submitted", sbatch.stdout.readline())
+        os.kill(self.residents()[0], signal.SIGSTOP)
+        try:
+            assert patient.stderr is not None
+            self.assertIn("is stopped", patient.stderr.readline())
+            ended.terminate()
+            self.assertIn("may or may not have taken effect", ended.communicate(timeout=60)[1])
+            self.assertEqual(ended.returncode, 143)
+        finally:
+            os.kill(self.residents()[0], signal.SIGCONT)
+        self.assertEqual(self.ok("squeue -h -n paused -o %j"), "paused\n" * 2)
+        self.ok("scancel -n paused")
+        self.assertEqual(patient.communicate(timeout=60)[1].count("allot: "), 0)
+
+    def test_a_caller_of_another_priority_is_not_served(self) -> None:
+        for lowered in "nice", "chrt --idle 0", "choom -n 999 --":
+            self.assertEqual(self.jvms_of(f"{lowered} squeue"), 1, lowered)
+
+    def test_none_is_started_where_dd_might_empty_a_file(self) -> None:
+        if os.geteuid() != 0:
+            self.skipTest("needs root")
+        self.ok("printf '#!/bin/sh\\necho dd 0.0.17\\n' >dd; chmod +x dd")
+        calls = "mount --bind dd /usr/bin/dd; squeue; squeue; squeue"
+        self.assertEqual(self.jvms_of(f"unshare -m sh -c '{calls}'"), 3)
+        self.assertEqual(len(self.residents()), 1)
 
     def test_many_commands_at_once_keep_apart(self) -> None:
         self.addCleanup(self.ok, "scancel --me")

@@ -59,7 +59,11 @@ allot_describe_world() {
       TracerPid:?[!0]* | NoNewPrivs:?[!0] | Seccomp:?[!0]) return 1 ;;
     esac
   done
-  for allot_line in cgroup limits attr/current; do
+  # A resident keeps the nice value and the scheduling policy of the caller that started it.
+  read -r allot_line </proc/self/stat || return
+  read -ra allot_lines <<<"${allot_line##*) }"
+  allot_world+=" ${allot_lines[16]} ${allot_lines[*]:37:2} "
+  for allot_line in cgroup limits attr/current oom_score_adj; do
     allot_lines=()
     mapfile -t allot_lines <"/proc/self/$allot_line"
     allot_world+=${allot_lines[*]}
@@ -77,7 +81,12 @@ allot_is_beside() {
   for allot_part in root ns/{mnt,net,pid,user,uts,ipc,cgroup,time}; do
     [[ /proc/self/$allot_part -ef /proc/$2/$allot_part || ! -e /proc/self/$allot_part ]] || return
   done
-  read -r allot_part 2>/dev/null <"/proc/$2/stat" && [[ $allot_part != *') '[Tt]' '* ]]
+  ! allot_is_stopped "$2"
+}
+
+allot_is_stopped() {
+  local allot_stat
+  read -r allot_stat 2>/dev/null <"/proc/$1/stat" && [[ $allot_stat == *') '[Tt]' '* ]]
 }
 
 # allot_call SLOT PID ARGUMENT...
@@ -105,7 +114,7 @@ allot_call() {
         allot_mark=${allot_mark: -36}
         # With these ends closed, both pipes break if the resident dies.
         exec {allot_hold}>&- {allot_words}<&-
-        allot_relay
+        allot_relay "$2"
       fi
       [[ $allot_mark != *. && $1.lock -ef /proc/$2/fd/3 ]] || break
     done
@@ -116,26 +125,33 @@ allot_call() {
   done
 }
 
-# Lets the command begin, and serves it until it ends. There is no way back, as it may have submitted.
+# allot_relay PID: lets the command begin, and serves it until it ends. There is no way back, as it
+# may have submitted.
 allot_relay() {
-  local LC_ALL=C PATH=/usr/bin:/bin TMOUT=0 allot_line allot_size allot_answer allot_signal=''
+  local LC_ALL=C PATH=/usr/bin:/bin TMOUT=0 allot_line allot_size allot_answer
+  local allot_resident=$1 allot_signal='' allot_may_tell=true
+  # A tool that reads both streams as one would take a notice for the answer.
+  [[ -p /proc/self/fd/1 && /proc/self/fd/1 -ef /proc/self/fd/2 ]] && allot_may_tell=false
   set +o posix
   # Like a JVM, this leaves alone a signal that was ignored when it began.
   trap 'allot_signal=1; allot_say "signal 1"' HUP
-  trap 'allot_signal=1; allot_say "signal 2"' INT
-  trap 'allot_signal=1; allot_say "signal 15"' TERM
+  trap 'allot_signal=2; allot_say "signal 2"' INT
+  trap 'allot_signal=15; allot_say "signal 15"' TERM
   trap '' PIPE QUIT XFSZ
   allot_say ok
   while :; do
     # Bash holds back a trap whose signal came just before a read, so no read may wait for long.
-    read -r -N 1 -t 0.5 -u "$allot_down" allot_line || (($? < 128)) || continue
+    read -r -N 1 -t 0.5 -u "$allot_down" allot_line || (($? < 128)) || {
+      allot_mind_resident
+      continue
+    }
     IFS= read -r -u "$allot_down" allot_line || break
     # After a write that was cut short, the rest of its bytes come first.
     [[ $allot_line == *"$allot_mark "* ]] || continue
     allot_line=${allot_line##*"$allot_mark "}
     allot_size=${allot_line##* } allot_fd=$allot_out allot_answer=ok
     [[ $allot_line == *' 2 '* ]] && allot_fd=$allot_err
-    case $allot_signal$allot_line in
+    case ${allot_signal:+1}$allot_line in
       *exit*) exit "$allot_size" ;;
       print* | 1print\ 2*)
         IFS= read -r -N "$allot_size" -u "$allot_down" allot_line &&
@@ -147,16 +163,30 @@ allot_relay() {
     esac || allot_answer=failed
     allot_say $allot_answer
   done
-  echo "allot: the resident JVM died during this command, which may or may not have taken effect" >&2
-  exit 1
+  allot_give_up died 1
+}
+
+# A stopped resident can neither speak for itself nor act on a signal.
+allot_mind_resident() {
+  allot_is_stopped "$allot_resident" || return
+  [[ -z $allot_signal ]] || allot_give_up 'was stopped' $((128 + allot_signal))
+  if $allot_may_tell; then
+    echo "allot: the resident JVM (process $allot_resident) is stopped, so this waits for it" >&2
+  fi
+  allot_may_tell=false
+}
+
+allot_give_up() {
+  echo "allot: the resident JVM $1 during this command, which may or may not have taken effect" >&2
+  exit "$2"
 }
 
 allot_say() {
   echo "$allot_mark $1" 2>/dev/null 1>&"$allot_up"
 }
 
-# allot_copy FROM TO [OPTION]: one read and one write, or a failure if a signal comes meanwhile.
-# It goes by what dd reports, as bash now and then loses the exit code of such a child.
+# allot_copy FROM TO [OPTION]: one read and one write, or a failure if a signal comes or the
+# resident dies meanwhile. It goes by what dd reports, as bash now and then loses such an exit code.
 allot_copy() {
   local allot_before=$allot_signal allot_end allot_status=129 allot_part allot_report=''
   exec {allot_end}< <(
@@ -164,11 +194,13 @@ allot_copy() {
     LC_ALL=C exec dd bs="$allot_size" count=1 status=noxfer "${@:3}" 2>&1 <&"$1" 1>&"$2"
   )
   allot_say "child $!"
-  while ((allot_status > 128)) && [[ $allot_signal == "$allot_before" ]]; do
+  while ((allot_status > 128)) && [[ $allot_signal == "$allot_before" && -e /proc/$allot_resident/root ]]; do
     read -r -d '' -t 0.1 -u "$allot_end" allot_part
     allot_status=$?
     allot_report+=$allot_part
   done
+  # It holds the caller's streams.
+  ((allot_status < 128)) || kill -KILL $! 2>/dev/null
   exec {allot_end}<&-
   [[ $allot_report == *out* && $allot_report != *dd:* ]]
 }

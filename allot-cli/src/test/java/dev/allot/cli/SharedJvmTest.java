@@ -3,12 +3,15 @@ package dev.allot.cli;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.cli.resident.Resident;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,33 @@ class SharedJvmTest {
   void theTestsShellReachesAResident(@TempDir Path home) {
     assertThat(ThroughResident.serve(new Shell(home), "task", "1"))
         .hasValueSatisfying(outcome -> assertThat(outcome.err()).contains("no pool to talk to"));
+  }
+
+  @Test
+  void aResidentTakesCallsAfterItCouldNotHaveAThread(@TempDir Path folder) throws Exception {
+    Path calls = folder.resolve("calls");
+    assertThat(new ProcessBuilder("mkfifo", calls.toString()).start().waitFor()).isZero();
+    // The first thread reads the calls, and each call asks for one more.
+    var threadsLeft = new CountDownLatch(3);
+    var refusingTheSecond =
+        new InheritableThreadLocal<Boolean>() {
+          @Override
+          protected Boolean childValue(Boolean value) {
+            threadsLeft.countDown();
+            if (threadsLeft.getCount() == 1) {
+              throw new OutOfMemoryError("unable to create native thread");
+            }
+            return value;
+          }
+        };
+    refusingTheSecond.set(true);
+    try {
+      new Resident(calls, () -> true).start();
+    } finally {
+      refusingTheSecond.remove();
+    }
+    Files.writeString(calls, "one\ntwo\n");
+    assertThat(threadsLeft.await(1, TimeUnit.MINUTES)).isTrue();
   }
 
   @Test

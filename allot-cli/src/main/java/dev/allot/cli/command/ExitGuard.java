@@ -2,6 +2,7 @@ package dev.allot.cli.command;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.client.process.CallingProcess;
+import java.time.Duration;
 
 /** Cleans up if the process is told to end, as by Ctrl-C, while the guard is open. */
 public final class ExitGuard implements AutoCloseable {
@@ -14,9 +15,13 @@ public final class ExitGuard implements AutoCloseable {
 
   @Override
   public void close() {
-    if (!CallingProcess.current().removeExitHook(hook)) {
+    CallingProcess caller = CallingProcess.current();
+    if (!caller.removeExitHook(hook)) {
       // Waiting here keeps the failures that the clean-up causes from being reported.
-      Uninterruptibles.joinUninterruptibly(Thread.currentThread());
+      while (!caller.isGone()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+      }
+      throw new CallingProcess.Gone();
     }
   }
 }

@@ -85,7 +85,12 @@ public final class Resident {
 
   private void take(String call) {
     if (open.getAndIncrement() >= 0) {
-      Thread.ofPlatform().name("call").daemon().start(() -> serve(call));
+      try {
+        Thread.ofPlatform().name("call").daemon().start(() -> serve(call));
+      } catch (OutOfMemoryError _) {
+        // The account is at its limit of processes, which may pass. This launcher will give up.
+        open.decrementAndGet();
+      }
     }
   }
 
