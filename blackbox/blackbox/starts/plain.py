@@ -1,5 +1,6 @@
 """A client that knows only the documented HTTP calls, as a user's own program would."""
 
+import functools
 import http.client
 import json
 import random
@@ -23,12 +24,17 @@ class Site:
     ca_file: str | None
 
 
+@functools.cache
+def _tls_context(ca_file: str | None) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
+
+
 class PlainClient:
     """Keeps its connections to one peer, and takes a random other when that fails or is slow."""
 
     def __init__(self, site: Site, token: str, limit_s: float = GIVE_UP_ON_A_PEER_S) -> None:
         self._urls = site.urls
-        self._tls = ssl.create_default_context(cafile=site.ca_file)
+        self._tls = _tls_context(site.ca_file)
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._limit_s = limit_s
         self._move_on()
