@@ -33,6 +33,10 @@ Nine stable peers shared 14 cores of a quiet machine, and 4,000 workers from `al
 
 The aim was half of each, and is **missed**. The last row shows no gain for each task. Full slots would give 6,840 a second, and the two windows fell at different times after the fill, so we cannot say whether slots idled. In the simulator both ran 258 a second on each peer, and a story holds the slots over 99% busy.
 
+One try at 10,000 workers, 1,000 lanes and 15 stable peers, all on those 32 cores, **gave no figure under load**. All joined, and the idle protocol threads were 14% busy. Sending 800,000 tasks then took 166 s, and the run's time was up before its first window. The run used 24 cores on average, so it needs more machines.
+
+With shared commits, a story of 400 starts a second takes under 3 parcels for each, where it took 10.9.
+
 ## What is left
 
 A submission still takes a commit of its own, and each commit goes to all five seats at once. Each run takes a relayed top-up every 23 s, and four in its first 20 s. At high rates the work for each task leads: admitting, recording and encoding.
