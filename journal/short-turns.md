@@ -6,7 +6,7 @@
 
 A working copy logged each task of the small lane at seven points, and `blackbox/surge overload` ran three peers on three cores of a crowded VM. These are medians and p99s in ms, of one run each.
 
-| Until | Before | As committed |
+| Until | Before | With a window of 70 ms |
 | --- | --- | --- |
 | The request is parsed | 3; 98 | 2; 35 |
 | The gateway's loop has it | 12; 115 | 3; 48 |
@@ -78,6 +78,12 @@ These are three runs in turn on the quiet VM, with caches. The window was still 
 | 20,000 offered: thousands of results | 12.3 to 20.8 | **6.4 to 15.1** | No loss |
 | `short-tasks`: thousands a second | 45, 45, 39 | 37, 33, 47 | No loss |
 
+**The committed window, of 100 ms, ran only once, on the crowded cores.** At ten times the capacity it gave a median of 151 ms, a p99 of 352 and 6,000 results a second, where the first run had 440, 1,060 and 6,000.
+At 20,000 offered it finished 5,100 a second, against 8,800 in that run. The simulator shows no such loss, but on real peers it is not ruled out, and should be measured next.
+
+**The backlogs that run next to nothing had come first.** In one surge on four crowded cores, with three workers, we read each lane's slots twice a second. On the warm pool, the two that had 10 and 40% of their due after 10 s had averaged 3.9 and 3.2 times it until then, and so were paying that back.
+The other four under 90% were at 80% or more. On the new pool one had averaged 14 times its due, and most of the rest had barely begun, as storing took 38 s. A small lane waited up to 5.9 s there.
+
 ## The lost rate of `short-tasks`
 
 An earlier trial found this release 12 to 22% under 0.8.0. Side by side, in the first three-run table above, it was 22% under, level, and 13% over. For each task, the protocol threads took 65 to 68 µs, against 54 to 74, and the peers allocated 36 to 48 KB, against 31 to 47.
@@ -92,4 +98,3 @@ A run took 53 to 54 ms with its launch, which alone allows 94%. Slots had a run 
 
 - `FairGate`, `OwnerGates`, `AdmissionRate` and `CommitWindow` all stay. The trace found a small lane's wait in none of them, so one line in their place would not have shortened it.
 - In the last trace, the slowest starts came in the flood's first second.
-- Why some backlogs stay far under their due was not traced.
