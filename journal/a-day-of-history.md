@@ -1,6 +1,6 @@
 # Half a day of history, on real peers
 
-The aim was 48 million results and a million jobs. `blackbox/old-pool` reached 26 million and a million in an hour, as its three stable peers and the client shared four cores with builds. 24 million of the results were of cancelled elements of arrays, which came at 16,000 a second on otherwise free cores. Tasks that ran came at 6,000. Each peer had a memory cgroup of 2.5 GB, and later 1.4 GB, for a store of 4.8 GB. The machine's load was 40 to 145, so the times are upper bounds, from single runs.
+The aim was 48 million results and a million jobs. `blackbox/old-pool` reached 26 million and a million in an hour, as its three stable peers and the client shared four cores with builds. 24 million of the results were of cancelled elements of arrays, which came at 16,000 a second on otherwise free cores. Tasks that ran came at 6,000. Each peer had a memory cgroup of 2.5 GB, and later 1.4 GB, for a store of 4.8 GB. The machine's load was 40 to 145, so the times are upper bounds, from single runs. By mistake, loops that dropped the tables from the kernel's cache went on running for the pollers, the arrays and all rows below those.
 
 | What | Target | Measured | Another lane's task: median and 99th percentile, in ms |
 | --- | --- | --- | --- |
