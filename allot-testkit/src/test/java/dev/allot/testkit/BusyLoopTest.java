@@ -21,10 +21,10 @@ class BusyLoopTest {
             steps++;
           });
     }
-    turns(List.of(0, 10, 3, 500, 0, 0));
+    turns(List.of(0, 3, 2, 500, 0, 0));
     loop.runForMs(1_000);
 
-    assertThat(stepsOfTurns).containsExactly(1, 1, 10, 3, 20, 1);
+    assertThat(stepsOfTurns).containsExactly(1, 1, 3, 2, 4, 1);
   }
 
   /** Each turn notes the steps since the last one, and then does this many ms of other work. */
