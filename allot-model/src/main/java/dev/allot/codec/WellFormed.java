@@ -4,6 +4,7 @@ import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,21 @@ import org.jspecify.annotations.Nullable;
  * and the protocol's code takes only those for null that are marked so.
  */
 public final class WellFormed {
-  private record Component(Method getter, boolean mayBeNull) {}
+  private record Component(Method getter, boolean mayBeNull) {
+    Component {
+      // Or each call would check its caller's access.
+      getter.setAccessible(true);
+    }
+  }
+
+  private static final Set<Class<?>> ALWAYS_WHOLE = Set.of(long.class, int.class, boolean.class);
 
   private static final ClassValue<List<Component>> COMPONENTS =
       new ClassValue<>() {
         @Override
         protected List<Component> computeValue(Class<?> type) {
           return Stream.of(type.getRecordComponents())
+              .filter(each -> !ALWAYS_WHOLE.contains(each.getType()))
               .map(
                   each ->
                       new Component(
