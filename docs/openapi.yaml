@@ -1459,6 +1459,7 @@ components:
         time_limit_ms: {type: integer}
         priority: {type: integer, description: "Higher starts first, within the lane only."}
         slots: {type: integer, default: 1}
+        machines: {type: integer, default: 1, maximum: 64, description: "It runs on so many machines at once. Slots, memory and devices are for each."}
         needs: {type: array, items: {type: string}, description: Labels that its peer must have.}
         hosts: {type: array, items: {type: string}, description: "It runs only on a machine with one of these names, of which there are at most 256."}
         exclude_hosts: {type: array, items: {type: string}, description: It runs on no machine with one of these names.}
@@ -1550,7 +1551,7 @@ components:
         speed: {type: number, description: "The part of its slots that a running task is given now, from 0 to 1."}
         command: {type: string, description: "One line for people, cut short if it is long."}
         submitter: {type: string, description: "The name of the token that submitted it, or `(admin)`."}
-        host: {type: string, description: "The machine of a running task. A finished one's is in its result."}
+        host: {type: string, description: "The machine of a running task, or all of them with commas. A finished one's is in its result."}
         started_at_ms: {type: integer, description: When a running task's present attempt began.}
         earlier_attempts:
           type: array
@@ -1572,6 +1573,7 @@ components:
         input_from: {type: array, items: {$ref: "#/components/schemas/JobInput"}, description: "As in its request, while it is unfinished."}
         time_limit_ms: {type: integer, format: int64, description: "Set if a change of its job has replaced its own."}
         max_running: {type: integer, description: "The same."}
+        members: {type: array, items: {type: string}, description: "The peers of a task that is running on several machines, in the order of `host`."}
     JobInput:
       type: object
       additionalProperties: false
@@ -1647,7 +1649,7 @@ components:
         reason: {type: string, description: "Why it ended, if not by itself."}
         stderr: {type: string, description: The tail of its standard error. Missing if it printed none.}
         suspended_ms: {type: integer, description: The part of the time from start to finish for which it was suspended.}
-        host: {type: string, description: The machine that ran it.}
+        host: {type: string, description: "The machine that ran it, or all of them with commas."}
         cpu_ms: {type: integer}
         peak_memory_mb: {type: integer}
         slowed_ms: {type: integer, description: "The time for which it ran at a speed under 1. That leaves out `suspended_ms`."}

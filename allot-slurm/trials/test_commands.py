@@ -21,7 +21,7 @@ class Jobs(SlurmTestCase):
         self.assertEqual(self.ok("cat hello-*_3.out"), "element 3 has 2 CPUs\n")
 
     def test_what_cannot_be_honoured_is_refused_by_name(self) -> None:
-        for option in ("--nodes=2", "--licenses=x", "--dependency=after:1", "--nodelist=a,b"):
+        for option in ("--deadline=1", "--licenses=x", "--dependency=after:1", "--container=x"):
             name = option.split("=")[0]
             self.assertRegex(self.fails(f"sbatch {option} --wrap true"), f"{name}.* not supported")
         self.assertIn("lab/genes", self.fails("sbatch -A other --wrap true"))

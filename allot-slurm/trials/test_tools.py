@@ -8,6 +8,7 @@ import sys
 import time
 import unittest
 from collections.abc import Iterable
+from pathlib import Path
 
 from slurm_pool import HERE, SlurmTestCase
 
@@ -124,3 +125,9 @@ class Tools(SlurmTestCase):
         ranks = f"-n2 -inone {sys.executable} ranks.py"
         self.assertIn("fd=999999", self.fails(f"srun {ranks}"))
         self.assertEqual(self.ok(f"srun --mpi=none {ranks}"), "1\n1\n")
+
+    def test_mpich_has_all_its_ranks_on_two_machines(self) -> None:
+        (self.work / "ranks.py").write_text("from mpi4py import MPI; print(MPI.COMM_WORLD.size)")
+        mpirun = f"{Path(sys.executable).with_name('mpirun')} {sys.executable} ranks.py"
+        self.ok(f"sbatch -W -N2 --ntasks-per-node=2 -o out --wrap '{mpirun}'")
+        self.assertEqual("".join((self.work / "out").read_text().split()), "4444")

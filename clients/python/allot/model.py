@@ -119,6 +119,7 @@ class TaskRequest:
     survive_oom: bool | None = None
     notify_to: str | None = None
     notify_on: Sequence[str] | None = None
+    machines: int | None = None
 
     @property
     def awaited_jobs(self) -> list[str]:
@@ -286,6 +287,7 @@ class Task:
     peak_memory_mb: int | None = None
     slots: int | None = None
     memory_limit_mb: int | None = None
+    members: Sequence[str] | None = None
 
     @property
     def item(self) -> int | None:

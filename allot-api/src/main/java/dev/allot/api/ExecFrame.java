@@ -38,6 +38,15 @@ public record ExecFrame(Kind kind, byte[] payload) {
     /** Allows this many more bytes of input. The first one says that the command has begun. */
     CREDIT('C'),
     EXIT('X'),
+    /** The rest are only between the machines of one task. These pieces describe a rank. */
+    RANK('r'),
+    KILL('k'),
+    /** The reader of the stream with this number, 1 or 2, has left. */
+    UNWANTED('u'),
+    /** A rank's first process has ended with this code. */
+    EXITED('x'),
+    /** The milliseconds of CPU that a rank has used, just before its exit. */
+    CPU('c'),
     UNKNOWN('?');
 
     private final byte letter;

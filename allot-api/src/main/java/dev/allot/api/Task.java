@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param cpuMs this and the next four are a running task's {@link Use}, where it is read by itself
  * @param timeLimitMs set if a {@link JobChange} has replaced its own
  * @param maxRunning the same
+ * @param members the peers of a task that runs on several machines, in the order of its {@code
+ *     host}
  */
 public record Task(
     String id,
@@ -60,7 +62,8 @@ public record Task(
     @Since(7) @Nullable Long memoryLimitMb,
     @Since(7) @Nullable List<Step> steps,
     @Since(7) @Nullable Long timeLimitMs,
-    @Since(7) @Nullable Integer maxRunning) {
+    @Since(7) @Nullable Integer maxRunning,
+    @Since(7) @Nullable List<String> members) {
   /** Starts the reason of a task that was not needed. */
   public static final String SKIPPED = "skipped: ";
 
@@ -142,7 +145,8 @@ public record Task(
         null,
         null,
         timeLimitMs,
-        maxRunning);
+        maxRunning,
+        null);
   }
 
   public Task(
@@ -217,22 +221,27 @@ public record Task(
   }
 
   public Task withRequest(@Nullable TaskRequest shown, @Nullable Map<String, String> otherTags) {
-    return with(shown, cause, null, otherTags);
+    return with(shown, cause, null, otherTags, members);
   }
 
   public Task withCause(Explanation.Cause why) {
-    return with(request, why, null, tags);
+    return with(request, why, null, tags, members);
   }
 
   public Task withUse(Use use) {
-    return with(request, cause, use, tags);
+    return with(request, cause, use, tags, members);
+  }
+
+  public Task withMembers(List<String> all) {
+    return with(request, cause, null, tags, all);
   }
 
   private Task with(
       @Nullable TaskRequest shown,
       Explanation.@Nullable Cause why,
       @Nullable Use use,
-      @Nullable Map<String, String> otherTags) {
+      @Nullable Map<String, String> otherTags,
+      @Nullable List<String> allPeers) {
     return new Task(
         id,
         key,
@@ -266,7 +275,8 @@ public record Task(
         use == null ? memoryLimitMb : Long.valueOf(use.memoryLimitMb()),
         use == null ? steps : use.steps(),
         timeLimitMs,
-        maxRunning);
+        maxRunning,
+        allPeers);
   }
 
   /** Every state but waiting and running is final. */

@@ -69,6 +69,7 @@ import org.jspecify.annotations.Nullable;
  *     fails.
  * @param notifyTo who is told of its job, by the operator's program
  * @param notifyOn when: any of {@link #NOTIFY_EVENTS}; by default when the job has ended
+ * @param machines it runs on so many at once. Its slots, memory and devices are for each.
  */
 public record TaskRequest(
     String lane,
@@ -126,7 +127,9 @@ public record TaskRequest(
     @Since(7) @Nullable List<String> excludeHosts,
     @Since(7) @Nullable Boolean surviveOom,
     @Since(7) @Nullable String notifyTo,
-    @Since(7) @Nullable List<String> notifyOn) {
+    @Since(7) @Nullable List<String> notifyOn,
+    @Since(7) @Nullable Integer machines) {
+  public static final int MOST_MACHINES = 64;
   public static final long DEFAULT_GRACE_MS = 10_000;
 
   public static final List<String> NOTIFY_EVENTS = List.of("started", "failed", "ended");
@@ -187,6 +190,7 @@ public record TaskRequest(
         .surviveOom(surviveOom)
         .notifyTo(notifyTo)
         .notifyOn(notifyOn)
+        .machines(machines)
         .firstSender(firstSender)
         .position(position)
         .killLeftovers(killLeftovers)
@@ -307,6 +311,7 @@ public record TaskRequest(
     private @Nullable Boolean surviveOom;
     private @Nullable String notifyTo;
     private @Nullable List<String> notifyOn;
+    private @Nullable Integer machines;
 
     private Builder(String lane) {
       this.lane = lane;
@@ -577,6 +582,11 @@ public record TaskRequest(
       return this;
     }
 
+    public Builder machines(@Nullable Integer machines) {
+      this.machines = machines;
+      return this;
+    }
+
     public Builder surviveOom(@Nullable Boolean surviveOom) {
       this.surviveOom = surviveOom;
       return this;
@@ -649,7 +659,8 @@ public record TaskRequest(
           excludeHosts,
           surviveOom,
           notifyTo,
-          notifyOn);
+          notifyOn,
+          machines);
     }
   }
 }

@@ -66,6 +66,7 @@ final class Explainer {
           reason == null ? "" : " (" + reason + ")");
     }
     Explanation parked = owned.shard.adoptions().explain(ref);
+    parked = parked == null ? owned.shard.gangs().explain(ref) : parked;
     if (parked != null) {
       return parked;
     }
@@ -227,6 +228,15 @@ final class Explainer {
   }
 
   private Explanation explainNoPeer(Shape shape) {
+    int fitting = scheduler.ring().fit(shape.ofOneMember()).peers();
+    if (fitting > 0) {
+      return say(
+          Cause.NO_ELIGIBLE_PEER,
+          "It needs %d machines with %s each, and only %d such peers take tasks.",
+          shape.members(),
+          describe(shape),
+          fitting);
+    }
     if (shape.usesFileStore() && scheduler.ring().fit(shape.withoutFileStore()).peers() > 0) {
       return say(
           Cause.FILE_STORE,
@@ -275,6 +285,15 @@ final class Explainer {
     Obstacle obstacle = load.obstacle(lane.id(), shape);
     if (obstacle == null || obstacle == Obstacle.CAP) {
       return null;
+    }
+    if (shape.isGang()) {
+      return say(
+          Cause.NO_ROOM,
+          "It needs %d machines at once, each with %s. It starts when the tasks there have ended, after any such task that has waited longer.%s%s",
+          shape.members(),
+          describe(shape),
+          behind(ahead),
+          borrowers(lane));
     }
     String what =
         switch (obstacle) {

@@ -3,6 +3,7 @@ package dev.allot.exec;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.allot.api.ExecRequest;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.TaskRequest;
@@ -16,6 +17,7 @@ import dev.allot.exec.cell.CellPool;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.entry.EnteredCommand;
+import dev.allot.exec.entry.FarRank;
 import dev.allot.exec.health.Check;
 import dev.allot.exec.health.GpuProbe;
 import dev.allot.exec.health.HealthProgram;
@@ -116,6 +118,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private volatile @Nullable Launcher launcher;
   private volatile @Nullable FileSupply files;
   private volatile @Nullable PeerImages images;
+  private volatile FarRank.@Nullable Starter farRanks;
   private volatile @Nullable Check health;
   private volatile @Nullable Check gpus;
   private volatile boolean lacksNamespaces;
@@ -382,6 +385,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               rightOfWay,
               files,
               images,
+              farRanks,
               found == null ? new KeptRun(background, log) : found.kept,
               found);
     }
@@ -452,10 +456,24 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
   }
 
-  /** Starts the command that {@link Run#admit} gave this ticket for. Null if there is none. */
-  public @Nullable EnteredCommand enter(String ticket, EnteredCommand.Listener listener) {
+  /**
+   * Starts the command that {@link Run#admit} gave this ticket for, or the rank in the member whose
+   * ticket it is. Null if there is none.
+   */
+  public @Nullable EnteredCommand enter(
+      String ticket, @Nullable FarRank rank, EnteredCommand.Listener listener) {
     for (CommandRun run : runs) {
-      EnteredCommand entered = run.entrance().enter(ticket, listener, background);
+      EnteredCommand entered =
+          rank == null
+              ? run.entrance().enter(ticket, listener, background)
+              : ticket.equals(run.memberTicket())
+                  ? run.entrance()
+                      .enterRank(
+                          new ExecRequest(rank.command(), null, null, null),
+                          new EnteredCommand.AsRank(null, rank.oneStream(), rank),
+                          listener,
+                          background)
+                  : null;
       if (entered != null) {
         return entered;
       }
@@ -532,6 +550,14 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   public boolean outputAwaitsFileStore() {
     FileSupply supply = files;
     return supply != null && supply.outputWaits();
+  }
+
+  public List<String> memberTickets() {
+    return runs.stream().map(CommandRun::memberTicket).filter(Objects::nonNull).toList();
+  }
+
+  public void startFarRanksBy(FarRank.Starter starter) {
+    farRanks = starter;
   }
 
   /** It must have spared what {@link #keepRuns} returned. */

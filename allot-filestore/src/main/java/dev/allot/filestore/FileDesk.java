@@ -225,7 +225,8 @@ public final class FileDesk {
     }
     if (task.state() != Task.State.RUNNING
         || task.attempts() < of.attempt()
-        || !isLifeOf(worker, peerOf(task, of.attempt()))) {
+        || requireNonNullElse(task.members(), List.of(peerOf(task, of.attempt()))).stream()
+            .noneMatch(peer -> isLifeOf(worker, peer))) {
       // A worker prepares a command before its claim is committed.
       throw new ApiException(
           ApiError.Code.UNAVAILABLE, "this worker does not have that attempt now");

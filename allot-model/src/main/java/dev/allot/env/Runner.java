@@ -138,6 +138,7 @@ public interface Runner {
    * @param imagePinned whether its sender named no digest, so that the pool chose one
    * @param after the jobs whose success it has waited for
    * @param attemptsSkipped the numbers that are left to attempts which a restore may have forgotten
+   * @param crew null unless the task is on several machines
    */
   record Launch(
       TaskName name,
@@ -157,7 +158,8 @@ public interface Runner {
       boolean imagePinned,
       List<String> after,
       int attemptsSkipped,
-      Rank rank) {
+      Rank rank,
+      @Nullable Crew crew) {
     public static final String GPU = "gpu";
 
     /** At full speed. */
@@ -190,7 +192,8 @@ public interface Runner {
           ImagePin.in(task.tags()) != null,
           task.job().awaited(WaitKind.SUCCESS),
           0,
-          Rank.SURE);
+          Rank.SURE,
+          null);
     }
 
     public Launch withSpeed(double first) {
@@ -214,7 +217,20 @@ public interface Runner {
       return attemptsSkipped + attempt;
     }
 
+    public Launch among(@Nullable Crew members) {
+      return with(speed, jobId, attemptsSkipped, rank, members);
+    }
+
+    /** Its task's id, with its rank if it is a further member. */
+    public String runName() {
+      return Crew.runName(taskId(), crew == null ? 0 : crew.rank());
+    }
+
     private Launch with(double first, long job, int skipped, Rank next) {
+      return with(first, job, skipped, next, crew);
+    }
+
+    private Launch with(double first, long job, int skipped, Rank next, @Nullable Crew members) {
       return new Launch(
           name,
           acceptedAtMs,
@@ -233,7 +249,8 @@ public interface Runner {
           imagePinned,
           after,
           skipped,
-          next);
+          next,
+          members);
     }
 
     public String taskId() {

@@ -62,7 +62,7 @@ public record FlatRequest(
             null,
             null,
             null),
-        new Resources(slots, memoryMb, devices, needs, near, suspend, null, null),
+        new Resources(slots, memoryMb, devices, needs, near, suspend, null, null, null),
         new RunPolicy(
             priority,
             timeLimitMs,

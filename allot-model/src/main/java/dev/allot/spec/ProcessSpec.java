@@ -2,10 +2,12 @@ package dev.allot.spec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.JobInput;
 import dev.allot.api.PackedWords;
 import dev.allot.api.TaskRequest;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -186,5 +188,44 @@ public record ProcessSpec(
         forkServer,
         otherFiles,
         otherImage);
+  }
+
+  /**
+   * What only keeps a cell, with the same input files, for processes that enter it. A local pool
+   * chooses a task's account by its folder and where its programs lie, so it keeps those.
+   */
+  ProcessSpec idle() {
+    FileSpec inputs =
+        files == null || (files.sets().isEmpty() && files.inputs().isEmpty())
+            ? null
+            : new FileSpec(files.send(), null, files.inputFrom(), null);
+    String program =
+        script != null
+            ? script.lines().findFirst().orElse("").replaceFirst("^#!\\s*(\\S*).*|.*", "$1")
+            : command == null || command.isEmpty() ? "" : command.getFirst();
+    String path =
+        Stream.of(
+                "/usr/bin:/bin",
+                program.replaceFirst("(?s)[^/]*$", ""),
+                env == null ? "" : env.getOrDefault("PATH", ""))
+            .filter(folders -> !folders.isEmpty())
+            .collect(joining(":"));
+    long forEverS = Duration.ofDays(3_650).toSeconds();
+    return new ProcessSpec(
+        isSleep() ? null : List.of("sleep", Long.toString(forEverS)),
+        null,
+        isSleep() ? Long.valueOf(1000 * forEverS) : null,
+        isSleep() ? null : Map.of("PATH", path),
+        cwd,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        true,
+        null,
+        inputs,
+        null);
   }
 }

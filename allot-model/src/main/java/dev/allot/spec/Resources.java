@@ -16,7 +16,8 @@ public record Resources(
     @Nullable String near,
     @Nullable Boolean suspend,
     @Nullable Boolean exclusive,
-    @Since(7) @Nullable Hosts hosts) {
+    @Since(7) @Nullable Hosts hosts,
+    @Since(7) @Nullable Integer machines) {
 
   static Resources of(TaskRequest task) {
     return new Resources(
@@ -27,7 +28,8 @@ public record Resources(
         task.near(),
         task.suspend(),
         task.exclusive(),
-        Hosts.of(task));
+        Hosts.of(task),
+        task.machines());
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -38,6 +40,7 @@ public record Resources(
         .needs(needs)
         .near(near)
         .exclusive(exclusive)
+        .machines(machines)
         .suspend(suspend);
     if (hosts != null) {
       request.hosts(hosts.only()).excludeHosts(hosts.except());
@@ -59,5 +62,9 @@ public record Resources(
 
   public boolean maySuspend() {
     return !Boolean.FALSE.equals(suspend);
+  }
+
+  public int machinesOrDefault() {
+    return machines == null ? 1 : machines;
   }
 }

@@ -90,6 +90,7 @@ public final class TaskDigest {
     putIfSet("spare_ids", task.job().spareIds());
     putIfSet("hosts", resources.hosts() == null ? null : resources.hosts().describe());
     putUnless("survive_oom", task.policy().survivesOom(), false);
+    putUnless("machines", resources.machinesOrDefault(), 1);
   }
 
   private void putAll(@Nullable Collection<String> texts) {

@@ -102,4 +102,9 @@ public record TaskSpec(
         ? resources.near()
         : process.image().name();
   }
+
+  /** What runs on each of its machines but the first, until its shard ends that. */
+  public TaskSpec idle() {
+    return with(process.idle(), null);
+  }
 }

@@ -3,6 +3,7 @@ package dev.allot.task;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Since;
+import dev.allot.env.Crew;
 import dev.allot.spec.TaskSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param jobId not positive unless its job has an id
  * @param preemptible this attempt may be evicted
  * @param attemptsSkipped see {@code ShardRestore}
+ * @param crew null unless the task is on several machines. Slots and allowance are this member's.
  */
 public record Assignment(
     TaskRef task,
@@ -35,25 +37,33 @@ public record Assignment(
     long jobId,
     boolean preemptible,
     @Since(6) @Nullable Integer attemptsSkipped,
-    @Since(7) @Nullable TrackRecord trackRecord) {
-  public Assignment withSpec(TaskSpec other) {
+    @Since(7) @Nullable TrackRecord trackRecord,
+    @Since(7) @Nullable Crew crew) {
+  /** A gang's outcome says little of any one peer, so none is warned, or judged by it. */
+  public Assignment forMember(Crew told) {
     return new Assignment(
         task,
         claim,
         attempt,
-        other,
+        told.rank() == 0 ? spec : spec.idle(),
         acceptedAtMs,
         team,
-        slots,
+        told.self().slots(),
         allowanceMs,
         standing,
         urgency,
         offer,
-        warned,
+        true,
         jobId,
         preemptible,
         attemptsSkipped,
-        trackRecord);
+        null,
+        told);
+  }
+
+  /** Whether it only keeps a cell for a gang's first member. */
+  public boolean idles() {
+    return crew != null && crew.rank() > 0;
   }
 
   public int skipped() {
@@ -73,4 +83,25 @@ public record Assignment(
       @Nullable String account,
       @Nullable Long timeLimitMs,
       boolean slowable) {}
+
+  public Assignment withSpec(TaskSpec other) {
+    return new Assignment(
+        task,
+        claim,
+        attempt,
+        other,
+        acceptedAtMs,
+        team,
+        slots,
+        allowanceMs,
+        standing,
+        urgency,
+        offer,
+        warned,
+        jobId,
+        preemptible,
+        attemptsSkipped,
+        trackRecord,
+        crew);
+  }
 }

@@ -1,5 +1,11 @@
 package dev.allot.task;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.allot.api.Since;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A lane's wish to start tasks of one shape.
  *
@@ -12,6 +18,7 @@ package dev.allot.task;
  * @param blocked it is owed a start, and has asked peers for room in vain
  * @param usualMs how long such tasks have lately taken; 0 if none has ended
  * @param peakMb the most memory that they have lately held; 0 if that is not known
+ * @param sinceMs only for a gang: the date from which it has waited for its turn
  */
 public record Bid(
     int lane,
@@ -24,7 +31,8 @@ public record Bid(
     boolean guaranteed,
     boolean blocked,
     long usualMs,
-    long peakMb) {
+    long peakMb,
+    @Since(7) @Nullable Long sinceMs) {
 
   /** The deadlines of modest lanes, of owed ones and of borrowers lie this far apart. */
   public static final float CLASS_MS = 1e7f;
@@ -40,9 +48,15 @@ public record Bid(
   /** A lane that has lately lacked this part of its due may have room that only stands by. */
   private static final float WELL_SHORT = 0.25f;
 
+  /** All peers rank gangs alike, so that two cannot each keep a part of what the other needs. */
+  private static final Comparator<Bid> BY_AGE =
+      Comparator.<Bid>comparingLong(bid -> requireNonNullElse(bid.sinceMs, 0L))
+          .thenComparingInt(Bid::lane)
+          .thenComparing(bid -> bid.shape.toString());
+
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean guaranteed, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 0, 1, 1, guaranteed, false, usualMs, 0);
+    return new Bid(lane, shape, 0, 0, 0, 1, 1, guaranteed, false, usualMs, 0, null);
   }
 
   /**
@@ -50,6 +64,15 @@ public record Bid(
    * that freely, it would never clear.
    */
   public boolean overrules(Bid other) {
+    if (shape.isGang()) {
+      return owed()
+          && (other.shape.isGang()
+              ? !other.owed() || BY_AGE.compare(this, other) < 0
+              : !other.overrules(this));
+    }
+    if (other.shape.isGang()) {
+      return other.owed() ? modest() && !standsBy() && !other.modest() && !other.overdue() : owed();
+    }
     if (other.standsBy()) {
       return lane != other.lane && owed() && starved > WELL_SHORT;
     }
@@ -87,7 +110,8 @@ public record Bid(
         guaranteed,
         true,
         usualMs,
-        peakMb);
+        peakMb,
+        sinceMs);
   }
 
   /** Whether its tasks will surely be out of the way soon. */

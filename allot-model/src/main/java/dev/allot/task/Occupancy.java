@@ -59,7 +59,7 @@ public record Occupancy(
       return isFor(other)
           || (leavesSlots
               && limitMb <= spareMb
-              && (bid.standsBy() || (other.owed() && clearsInMs != 0)))
+              && (bid.standsBy() || bid.shape().isGang() || (other.owed() && clearsInMs != 0)))
           || (backfills && lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
     }
 

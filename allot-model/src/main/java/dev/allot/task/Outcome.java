@@ -87,6 +87,8 @@ public record Outcome(
     /** Nothing but its peer's stop ended it, and it is to run again. */
     PEER_STOPPED("its peer stopped"),
     FAILS_HERE("its job fails here"),
+    /** It is a member of a gang, of which another has ended or is lost. */
+    DISBANDED("another of its machines dropped out"),
     /** A job whose files it takes has tasks to run again. Its reason goes on with that job. */
     TOO_EARLY("it waits again for the files of job ");
 
@@ -113,7 +115,7 @@ public record Outcome(
     if (cause() == Cause.CANCELLED) {
       return Task.State.CANCELLED;
     }
-    if (cause() == Cause.PEER_STOPPED) {
+    if (cause() == Cause.PEER_STOPPED || cause() == Cause.DISBANDED) {
       return Task.State.LOST;
     }
     return kind == Kind.RAN && exitCode == 0 ? Task.State.SUCCEEDED : Task.State.FAILED;
@@ -167,6 +169,37 @@ public record Outcome(
             longErrors,
             steps,
             prelude);
+  }
+
+  /** As the outcome of the gang whose first member's it is. */
+  public Outcome ofGang(
+      Kind end,
+      int code,
+      @Nullable String why,
+      long allMeteredMs,
+      long allCpuMs,
+      long mostMemoryMb) {
+    return new Outcome(
+        task,
+        claim,
+        end,
+        code,
+        output,
+        why,
+        startedAtMs,
+        finishedAtMs,
+        allMeteredMs,
+        errors,
+        suspendedMs,
+        allCpuMs,
+        mostMemoryMb,
+        null,
+        null,
+        files,
+        longOutput,
+        longErrors,
+        steps,
+        prelude);
   }
 
   public Outcome withSteps(@Nullable List<Step> ran) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param account the Unix account that its token or its lane names
  * @param exclusive it takes all the slots of its peer, of which {@code slots} is then the least
  * @param fence the deepest lane above it to which some join token binds its workers, or null
+ * @param machines null unless it is a gang, which needs all that on each of so many peers at once
  */
 public record Shape(
     int slots,
@@ -35,12 +36,13 @@ public record Shape(
     boolean usesFileStore,
     boolean usesImage,
     @Since(7) @Nullable Hosts hosts,
-    @Since(7) @Nullable String fence) {
+    @Since(7) @Nullable String fence,
+    @Since(7) @Nullable Integer machines) {
   /** The fence of a shape that stands for tasks of several lanes. */
   public static final String ANY_LANE = "";
 
   public static final Shape PLAIN =
-      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false, null, null);
+      new Shape(1, List.of(), 0, false, Map.of(), null, false, false, false, null, null, null);
 
   /** Stands for any task, so it also fits the workers that are bound to a lane. */
   public static final Shape ANY = PLAIN.within(ANY_LANE);
@@ -63,7 +65,19 @@ public record Shape(
       boolean neverSlowed,
       Map<String, Integer> devices,
       @Nullable String account) {
-    this(slots, labels, memoryMb, neverSlowed, devices, account, false, false, false, null, null);
+    this(
+        slots,
+        labels,
+        memoryMb,
+        neverSlowed,
+        devices,
+        account,
+        false,
+        false,
+        false,
+        null,
+        null,
+        null);
   }
 
   public static Shape of(TaskSpec task) {
@@ -79,7 +93,8 @@ public record Shape(
         task.process().needsFileStore(),
         task.process().image() != null,
         asked.hosts(),
-        null);
+        null,
+        asked.machinesOrDefault() > 1 ? asked.machines() : null);
   }
 
   /** A lane's account counts where the token names none. It may change while the task waits. */
@@ -99,7 +114,8 @@ public record Shape(
         usesFileStore,
         usesImage,
         hosts,
-        fence);
+        fence,
+        machines);
   }
 
   public Shape within(@Nullable String lane) {
@@ -116,7 +132,8 @@ public record Shape(
             usesFileStore,
             usesImage,
             hosts,
-            lane);
+            lane,
+            machines);
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -129,6 +146,31 @@ public record Shape(
     return devices.values().stream().anyMatch(count -> count > 1);
   }
 
+  public boolean isGang() {
+    return machines != null;
+  }
+
+  public int members() {
+    return requireNonNullElse(machines, 1);
+  }
+
+  /** What it needs of each of its peers. */
+  public Shape ofOneMember() {
+    return new Shape(
+        slots,
+        labels,
+        memoryMb,
+        neverSlowed,
+        devices,
+        account,
+        exclusive,
+        usesFileStore,
+        usesImage,
+        hosts,
+        fence,
+        null);
+  }
+
   public boolean namesItsHosts() {
     return hosts != null && hosts.only() != null;
   }
@@ -139,10 +181,10 @@ public record Shape(
 
   /**
    * Slowing a task that holds a device would only keep the device from others for longer, and
-   * nothing may run beside an exclusive one.
+   * nothing may run beside an exclusive one. A gang would go at the pace of its slowest member.
    */
   public boolean slowable() {
-    return !neverSlowed && !exclusive && !holdsDevices();
+    return !neverSlowed && !exclusive && !holdsDevices() && !isGang();
   }
 
   public boolean fits(Member peer) {
@@ -208,7 +250,8 @@ public record Shape(
         false,
         usesImage,
         hosts,
-        fence);
+        fence,
+        machines);
   }
 
   public Shape withoutImage() {
@@ -223,6 +266,7 @@ public record Shape(
         usesFileStore,
         false,
         hosts,
-        fence);
+        fence,
+        machines);
   }
 }

@@ -134,6 +134,7 @@ public final class TaskRules {
         warningProblem(task),
         hostsProblem("hosts", task.hosts()),
         hostsProblem("exclude_hosts", task.excludeHosts()),
+        machinesProblem(task),
         notifyProblem(task),
         task.tags() == null ? null : tagsProblem(task.tags()),
         afterProblem(task),
@@ -221,6 +222,14 @@ public final class TaskRules {
         ? null
         : "%s: 1 to %d names, of 1 to %d characters each; give larger groups a label"
             .formatted(field, MAX_HOSTS, MAX_NAME_CHARS);
+  }
+
+  private static @Nullable String machinesProblem(TaskRequest task) {
+    if (requireNonNullElse(task.machines(), 1) > 1
+        && (task.image() != null || task.forkServer() != null)) {
+      return "machines: a task on several machines can have no image and no fork_server";
+    }
+    return rangeProblem("machines", task.machines(), 1, TaskRequest.MOST_MACHINES);
   }
 
   private static @Nullable String notifyProblem(TaskRequest task) {

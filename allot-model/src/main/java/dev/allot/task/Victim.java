@@ -11,4 +11,8 @@ public record Victim(int shard, long claim, int lane, int slots, float serving, 
   public long ageMs() {
     return workMs / slots;
   }
+
+  public boolean isOfClaimOf(Victim other) {
+    return shard == other.shard && claim == other.claim;
+  }
 }

@@ -34,10 +34,22 @@ public sealed interface WorkerMessage extends Message {
   /**
    * Asks whether the worker has a claim, whose assignment may have been lost or which is parked, or
    * tells it to stop or of a new time limit.
+   *
+   * @param disbandWithinMs if given, it is to stop within this time as its gang is over, and not
+   *     for a cancel
    */
-  record Check(TaskRef task, long claim, boolean stop, @Since(7) @Nullable TimeLimit timeLimit) {
+  record Check(
+      TaskRef task,
+      long claim,
+      boolean stop,
+      @Since(7) @Nullable TimeLimit timeLimit,
+      @Since(7) @Nullable Long disbandWithinMs) {
     /** Being slowed or suspended makes a task's grace period at most this many times as long. */
     public static final int MOST_GRACE_STRETCH = 10;
+
+    public Check(TaskRef task, long claim, boolean stop, @Nullable TimeLimit timeLimit) {
+      this(task, claim, stop, timeLimit, null);
+    }
   }
 
   /**

@@ -20,6 +20,8 @@ import dev.allot.node.log.ProcessTrace;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.stream.ExecSession;
+import dev.allot.node.stream.MemberDoor;
+import dev.allot.node.stream.RankLink;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
@@ -174,7 +176,17 @@ public final class Node implements AutoCloseable {
     var world =
         new Environment(
             loop, network, store, state, runner, random, trace, front.sealer(), notifier);
-    network.streams().serveWith(channel -> ExecSession.serve(channel, runner::enter));
+    network
+        .streams()
+        .serveWith(
+            channel ->
+                ExecSession.serve(
+                    channel, (ticket, _, listener) -> runner.enter(ticket, null, listener)));
+    network
+        .streams()
+        .serveMembersWith(
+            channel -> MemberDoor.serve(channel, runner::memberTickets, runner::enter));
+    runner.startFarRanksBy(RankLink.over(network.streams()::dialMember));
     network.listen();
     Peer peer =
         CompletableFuture.supplyAsync(

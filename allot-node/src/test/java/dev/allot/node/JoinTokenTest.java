@@ -31,10 +31,12 @@ import dev.allot.node.desk.DeskClient;
 import dev.allot.node.desk.OwnCredential;
 import dev.allot.node.desk.WorkerAuthority;
 import dev.allot.node.net.TlsNetwork;
+import dev.allot.node.stream.MemberDoor;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
 import dev.allot.node.tls.WorkerGrant;
 import dev.allot.peer.Wire;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -151,6 +153,43 @@ class JoinTokenTest {
                     "")
                 .statusCode())
         .isEqualTo(401);
+  }
+
+  @Test
+  void twoWorkersShareATaskAndItsFilesAndLetNobodyElseIn() throws Exception {
+    NodeConfig second = worker(4);
+    start(second);
+    String id =
+        submit(
+            "\"machines\": 2, \"command\": [\"srun\", \"cat\", \"own\"], \"send\": [\""
+                + store("own")
+                + "\"]");
+    assertThat(
+            call("GET", "/v1/tasks/" + id + "?wait=60s", "")
+                .at("/result/output")
+                .asText()
+                .replace("\n", ""))
+        .isEqualTo("ownown");
+
+    running(submit(LONG + ", \"machines\": 2"));
+    Address listen = freeAddress();
+    try (var test = new TestLoop();
+        var network =
+            new TlsNetwork(
+                test.loop,
+                Wire.CODEC,
+                new PeerTls(credentialIn(worker.data())),
+                listen,
+                listen,
+                log)) {
+      for (Address member : List.of(worker.listen(), second.listen())) {
+        Channel channel = network.streams().dialMember(member).join();
+        assertThat(MemberDoor.knock(channel, "a guess"))
+            .failsWithin(Duration.ofSeconds(30))
+            .withThrowableThat()
+            .withMessageContaining("no part of this task");
+      }
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.allot.task.Obstacle;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
+import dev.allot.view.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public interface Backlog {
 
     /** Claims the first task, and opens its run in the meter. */
     void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer);
+
+    /** The same for a gang, on all these peers at once. */
+    void grant(List<Member> members, Standing standing);
   }
 
   /**

@@ -74,7 +74,9 @@ public final class Renewals {
 
   /** A run that has been long will probably go on, and larger top-ups take fewer messages. */
   private static long aheadMs(Run run, long usedMs) {
-    return Math.clamp(usedMs, run.slots() * Purse.FIRST_ALLOWANCE_MS, run.slots() * MAX_AHEAD_MS);
+    // A gang's members then all stand still before a silent one is removed.
+    long mostMs = run.shape().isGang() ? Purse.FIRST_ALLOWANCE_MS : MAX_AHEAD_MS;
+    return Math.clamp(usedMs, run.slots() * Purse.FIRST_ALLOWANCE_MS, run.slots() * mostMs);
   }
 
   /** Weights over 1 differ in nothing until a run is slowed. */

@@ -45,7 +45,7 @@ public final class Ring {
    * @param usable those of their slots that its tasks can fill
    * @param slots all of theirs
    * @param byDevices as many of those as their devices let its tasks fill
-   * @param width the fewest slots that it takes on any of them
+   * @param width the fewest slots that it takes on any of them; for a gang, on enough of them
    * @param scarce it does not fit them all, or needs devices
    */
   public record Fit(
@@ -207,12 +207,29 @@ public final class Ring {
       }
     }
     int count = fitting.cardinality();
+    if (count < shape.members()) {
+      return new Fit(
+          new SlotSet(new BitSet(), Map.of()),
+          0,
+          0,
+          0,
+          shape.members() * shape.slots(),
+          count < peers.length || shape.isGang() || !shape.devices().isEmpty());
+    }
+    if (shape.isGang()) {
+      width =
+          shape.members()
+              * fitting.stream()
+                  .map(place -> shape.slotsOn(peers[place]))
+                  .sorted()
+                  .toArray()[shape.members() - 1];
+    }
     return new Fit(
         new SlotSet(fitting, uneven),
         count,
         fittingSlots,
         byDevices,
-        count == 0 ? shape.slots() : width,
+        width,
         count < peers.length || !shape.devices().isEmpty());
   }
 }

@@ -322,6 +322,6 @@ public final class Scarcity {
     }
     return resource.device == null
         ? 1
-        : (double) shape.devices().getOrDefault(resource.device, 0) / fit.width();
+        : (double) shape.members() * shape.devices().getOrDefault(resource.device, 0) / fit.width();
   }
 }

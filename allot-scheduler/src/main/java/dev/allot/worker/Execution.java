@@ -205,6 +205,11 @@ final class Execution implements Tenant {
   }
 
   @Override
+  public boolean inGang() {
+    return shape.isGang();
+  }
+
+  @Override
   public boolean hardToPlace() {
     return slots() > 1 || !shape.labels().isEmpty() || shape.namesItsHosts();
   }
@@ -304,7 +309,15 @@ final class Execution implements Tenant {
       return null;
     }
     float serving = paused ? 0 : (float) (slots() * run().pace());
-    return new Victim(shard, assignment.claim(), lane(), slots(), serving, usedMs());
+    // One member's end is that of all.
+    int members = shape.members();
+    return new Victim(
+        shard,
+        assignment.claim(),
+        lane(),
+        members * slots(),
+        members * serving,
+        members * usedMs());
   }
 
   /** Finds out whether it has grown to its ceiling. */

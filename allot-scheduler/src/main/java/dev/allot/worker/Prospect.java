@@ -92,4 +92,14 @@ record Prospect(Bid bid, int slots, long limitMb) implements Tenant {
 
   @Override
   public void setCeilingMb(long ceilingMb) {}
+
+  @Override
+  public boolean inGang() {
+    return bid.shape().isGang();
+  }
+
+  /** A lane's decider may put one wish in place of another, but a gang keeps its turn. */
+  boolean succeeds(Prospect other) {
+    return lane() == other.lane() && (!other.inGang() || bid.shape().equals(other.bid.shape()));
+  }
 }

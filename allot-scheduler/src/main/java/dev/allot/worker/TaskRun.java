@@ -135,11 +135,12 @@ final class TaskRun {
     this.onEnd = onEnd;
     loop = context.loop();
     this.launch = launch;
-    taskId = launch.taskId();
+    taskId = launch.runName();
     sleepMs = launch.process().sleepMs();
     Long own = launch.policy().timeLimitMs();
     Long lanes = assignment.team().timeLimitMs();
-    timeLimitMs = own == null || (lanes != null && lanes < own) ? lanes : own;
+    Long least = own == null || (lanes != null && lanes < own) ? lanes : own;
+    timeLimitMs = assignment.idles() ? null : least;
     warningToCome = launch.policy().warning();
     this.startedAtWallMicros = startedAtWallMicros;
     this.startedAtMicros = startedAtMicros;
@@ -175,6 +176,7 @@ final class TaskRun {
             limitMb)
         .skipping(assignment.skipped())
         .inJob(assignment.jobId())
+        .among(assignment.crew())
         .ranked(rankOf(assignment.standing()));
   }
 
@@ -472,7 +474,7 @@ final class TaskRun {
     long graceMs = Math.min(withinMs, launch.policy().graceMsOrDefault());
     if (stop == null) {
       stop = new Stop(cause, reason, exitCode, now());
-    } else if (!stopsForItself()) {
+    } else if (!stopsForItself() && cause != Cause.DISBANDED) {
       stop = new Stop(cause, reason, exitCode, stop.told());
     }
     save();

@@ -27,6 +27,10 @@ interface Tenant {
     return false;
   }
 
+  default boolean inGang() {
+    return false;
+  }
+
   /** False if it is guaranteed whatever its standing. */
   boolean slowable();
 
@@ -91,6 +95,7 @@ interface Tenant {
     return lane() == other.lane()
         && slots() == other.slots()
         && exclusive() == other.exclusive()
+        && inGang() == other.inGang()
         && devices().equals(other.devices());
   }
 

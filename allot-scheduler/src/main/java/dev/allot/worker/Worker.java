@@ -228,7 +228,7 @@ public final class Worker {
   private void prepare(int shard, Assignment assignment) {
     try {
       Execution task = new Execution(context, runner, shard, assignment, slots, this::ended);
-      if (takesWork() && task.devices().isEmpty() && accounts.allow(assignment)) {
+      if (takesWork() && task.devices().isEmpty() && !task.inGang() && accounts.allow(assignment)) {
         preparations.add(shard, assignment, () -> task.launch(devices.of(task)));
       }
     } catch (RuntimeException e) {
@@ -337,8 +337,10 @@ public final class Worker {
     return router.view().poolConfig().lanes().lostAfterMsOf(execution.lane());
   }
 
+  /** A gang's ranks are bound to their peers' processes, so a restart waits for it. */
   private void keepIfDue(Execution execution) {
     if (execution.started()
+        && !execution.inGang()
         && context.loop().nowMs() - execution.arrivedAtMs >= OwnerMessage.Orphan.LEAST_KEPT_MS
         && lostAfterMsOf(execution) > 0) {
       RunHandle handle = execution.run().keep(execution.shard);
@@ -539,7 +541,7 @@ public final class Worker {
         new Execution(lasting, runner, link.shard, assignment, slots, this::ended);
     link.executions.put(assignment.claim(), execution);
     boolean narrow = assignment.slots() == 1;
-    if (awaitsNextSlot(execution)) {
+    if (awaitsNextSlot(execution) && !execution.inGang()) {
       held.add(execution);
       return;
     }
@@ -596,6 +598,10 @@ public final class Worker {
       execution.run().whenVacated(() -> vacated(execution));
       execution.run().plainProcess().ifPresent(offers.delay::watch);
     }
+    if (execution.started() && execution.assignment.idles()) {
+      // The first member waits to hear of it.
+      links.report(links.to(execution.shard), execution.progress());
+    }
   }
 
   /** Its processes have ended, so others may have its room while its outcome is in doubt. */
@@ -618,6 +624,8 @@ public final class Worker {
     } else if (execution != null && check.stop() && !execution.started()) {
       held.giveBack(execution::equals);
       reservations.giveBack(execution::equals);
+    } else if (execution != null && check.disbandWithinMs() != null) {
+      stop(execution, Outcome.Cause.DISBANDED, "", check.disbandWithinMs());
     } else if (execution != null && !execution.orphaned()) {
       execution.follow(check.timeLimit());
       links.report(link, execution.progress());

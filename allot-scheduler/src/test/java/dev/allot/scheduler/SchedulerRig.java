@@ -256,6 +256,11 @@ final class SchedulerRig implements DeciderMail {
     }
 
     @Override
+    public void grant(List<Member> members, Standing standing) {
+      throw new UnsupportedOperationException("gangs have stories of their own");
+    }
+
+    @Override
     public void grant(PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
       called();
       tasks.removeFirst();

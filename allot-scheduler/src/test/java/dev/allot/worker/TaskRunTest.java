@@ -351,6 +351,7 @@ class TaskRunTest {
         0,
         false,
         null,
+        null,
         null);
   }
 

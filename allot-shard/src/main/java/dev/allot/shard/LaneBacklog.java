@@ -24,6 +24,7 @@ import dev.allot.task.Offer;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
+import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -164,6 +165,10 @@ public final class LaneBacklog implements Backlog {
       if (claims.absent(worker)) {
         return true;
       }
+      if (shape.isGang()) {
+        // Nothing tells which of its peers was at fault.
+        return false;
+      }
       if (queue.failing != null
           && queue.failing.avoids(worker, fittingPeers, queue.running, loop.nowMs())) {
         return true;
@@ -181,7 +186,18 @@ public final class LaneBacklog implements Backlog {
       // A worker that has made no offer keeps no room for it meanwhile.
       claims.inItsTime(
           offer == Offer.NONE ? null : standing,
-          () -> batch.guarded(() -> claims.grant(queue, worker, slots, standing, urgency, offer)));
+          () ->
+              batch.guarded(
+                  () -> claims.grant(queue, worker, slots, standing, urgency, offer, null)));
+      state.changed(lanePart);
+    }
+
+    @Override
+    public void grant(List<Member> members, Standing standing) {
+      PeerId first = members.getFirst().id();
+      int slots = members.stream().mapToInt(shape::slotsOn).sum();
+      batch.guarded(
+          () -> claims.grant(queue, first, slots, standing, Urgency.INSISTS, Offer.NONE, members));
       state.changed(lanePart);
     }
 

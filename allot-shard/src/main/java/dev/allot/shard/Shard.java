@@ -18,6 +18,7 @@ import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.shard.claim.Adoptions;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Claims;
+import dev.allot.shard.claim.Gangs;
 import dev.allot.shard.claim.TrackRecords;
 import dev.allot.shard.claim.WorkerOrders;
 import dev.allot.shard.cleanup.DeadLanes;
@@ -158,6 +159,7 @@ public final class Shard {
             trackRecords,
             commits,
             router,
+            context.sealer(),
             onChange,
             loop);
     Cancellations cancellations =
@@ -317,6 +319,10 @@ public final class Shard {
         });
   }
 
+  public Gangs gangs() {
+    return claims.gangs();
+  }
+
   public Adoptions adoptions() {
     return claims.adoptions();
   }
@@ -452,6 +458,7 @@ public final class Shard {
     batch.guarded(claims::payArrears);
     if (log.writable()) {
       claims.checkOverdue();
+      claims.gangs().reviewAll();
       adoptions().tick();
     }
     if (roomForChores && state.ageMs - sampledAtAgeMs >= UsageHistory.USAGE_SAMPLE_MS) {

@@ -157,7 +157,8 @@ public final class ShardMetrics {
       if (claim.worker() != null) {
         long escrowMs = claim.allowanceMs();
         heldMs += escrowMs;
-        heldByRemovedMs += view.member(claim.worker()) == null ? escrowMs : 0;
+        heldByRemovedMs +=
+            claim.workers().stream().anyMatch(each -> view.member(each) == null) ? escrowMs : 0;
       }
     }
     return new ShardReadings(

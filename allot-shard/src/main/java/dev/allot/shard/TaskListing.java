@@ -416,7 +416,7 @@ public final class TaskListing {
       }
       return claim.state() != Claim.State.CANCELLED
           && query.wants(Task.State.RUNNING)
-          && passes(query.host(), claim.host());
+          && isAmong(query.host(), claim.host());
     }
 
     private boolean wanted(Task task) {
@@ -424,7 +424,7 @@ public final class TaskListing {
           && query.wantsTagsOf(task)
           && (task.result() == null || task.result().finishedAtMs() >= query.finishedSinceMs())
           && passes(query.job(), task.job())
-          && passes(query.host(), task.result() == null ? task.host() : task.result().host());
+          && isAmong(query.host(), task.result() == null ? task.host() : task.result().host());
     }
 
     private boolean hasWantedResult(QueueRow queue) {
@@ -433,6 +433,11 @@ public final class TaskListing {
 
     private boolean within(int lane) {
       return Lane.within(state.lanes.get(lane).path(), subtree);
+    }
+
+    /** A task on several machines lists them all. */
+    private static boolean isAmong(@Nullable String host, @Nullable String hosts) {
+      return host == null || (hosts != null && ("," + hosts + ",").contains("," + host + ","));
     }
 
     private static boolean passes(@Nullable String filter, @Nullable String value) {

@@ -33,10 +33,10 @@ record ObservedTrace(World world, Machine machine) implements Trace {
   public void runStarted(PeerId peer, TaskSpec task, Runner.Launch launch) {
     TaskRequest request = asLaunched(task, launch);
     for (Observer observer : world.observers()) {
-      observer.runStarted(machine, peer, launch.taskId(), launch.attempt(), request);
+      observer.runStarted(machine, peer, launch.runName(), launch.attempt(), request);
     }
     if (launch.speed() < 1) {
-      runSpeed(peer, launch.taskId(), launch.attempt(), launch.speed());
+      runSpeed(peer, launch.runName(), launch.attempt(), launch.speed());
     }
   }
 

@@ -65,6 +65,11 @@ public final class OtherSchedulers {
   private static final Set<String> IDS =
       Set.of("SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID");
 
+  /** Such a task has these, or its ranks do. */
+  private static final Pattern OF_SEVERAL_MACHINES =
+      Pattern.compile(
+          "SLURMD_NODENAME|SLURM_(JOB_?ID|(JOB_|STEP_)?(NODELIST|NUM_NODES)|NNODES|NTASKS|(PROC|LOCAL|NODE)ID|TASKS_PER_NODE|GPUS_ON_NODE)");
+
   private static final Pattern SHELL = Pattern.compile("(?:.*/)?(?:ba|da|k|z)?sh");
   private static final Pattern SHELL_LINE = Pattern.compile("#!.*[/ ](?:ba|da|k|z)?sh\\b");
   private static final int LONGEST_SCRIPT = 256 << 10;
@@ -93,6 +98,10 @@ public final class OtherSchedulers {
         .results()
         .map(MatchResult::group)
         .distinct()
+        .filter(
+            name ->
+                requireNonNullElse(task.machines(), 1) == 1
+                    || !OF_SEVERAL_MACHINES.matcher(name).matches())
         .filter(name -> !given.contains(name) && !added.contains(name) && !isAssigned(name, code))
         .forEach(name -> nameVariable(name, code, warn));
   }

@@ -91,6 +91,7 @@ public final class Templates {
         .timeLimitMs(either(task.timeLimitMs(), defaults.timeLimitMs()))
         .priority(either(task.priority(), defaults.priority()))
         .slots(either(task.slots(), defaults.slots()))
+        .machines(either(task.machines(), defaults.machines()))
         .needs(either(task.needs(), defaults.needs()))
         .hosts(either(task.hosts(), defaults.hosts()))
         .excludeHosts(either(task.excludeHosts(), defaults.excludeHosts()))

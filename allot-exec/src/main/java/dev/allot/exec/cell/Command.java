@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * after all privilege is given up, and their failure is the task's.
  */
 public final class Command {
+  public static final String DEFAULT_PATH = "/usr/local/bin:/usr/bin:/bin";
+
   private static final String SHELL = "/bin/sh";
 
   /** The shell finds the file again by itself, so one array of words serves every candidate. */
@@ -82,7 +84,7 @@ public final class Command {
     }
     words.addAll(requireNonNullElse(process.command(), List.of()));
 
-    environment.put("PATH", "/usr/local/bin:/usr/bin:/bin");
+    environment.put("PATH", DEFAULT_PATH);
     environment.put("HOME", scratch);
     environment.put("TMPDIR", scratch);
     environment.put("USER", account);

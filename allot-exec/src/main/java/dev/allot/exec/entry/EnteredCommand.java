@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that it leaves. That thread never waits for the client, so a stalled one cannot delay a kill. The
  * public methods are for any thread, and do not block.
  */
-public final class EnteredCommand {
+public final class EnteredCommand implements RankControl {
   private static final long KILL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LONG_WAIT_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -58,8 +58,9 @@ public final class EnteredCommand {
    *
    * @param input if given, it reads this itself
    * @param oneStream its errors share the pipe of its output, which keeps their order
+   * @param far null unless another machine has sent it
    */
-  public record AsRank(@Nullable Descriptor input, boolean oneStream) {}
+  public record AsRank(@Nullable Descriptor input, boolean oneStream, @Nullable FarRank far) {}
 
   private record End(int code, String reason) {}
 
@@ -88,12 +89,13 @@ public final class EnteredCommand {
     this.listener = listener;
   }
 
-  /** No bytes end the input. The caller bounds what waits, by {@link Listener#tookInput}. */
+  @Override
   public void write(byte[] bytes) {
     input.add(ByteBuffer.wrap(bytes));
     wake();
   }
 
+  @Override
   public void signal(int number) {
     signals.add(number);
     wake();
@@ -104,30 +106,31 @@ public final class EnteredCommand {
     wake();
   }
 
-  /** Kills it and all that it has started, as its client has gone. */
+  @Override
   public void abandon() {
     abandoned = true;
     entrance.wakeWaiters();
     wake();
   }
 
-  /** Kills its processes, and still passes on what they wrote. */
+  @Override
   public void kill() {
     killWanted = true;
     wake();
   }
 
-  /** Says that the stream's reader has left. */
+  @Override
   public void closeOutput(Output.Stream stream) {
     unwanted.add(stream);
     wake();
   }
 
+  @Override
   public boolean isGone() {
     return gone.getCount() == 0;
   }
 
-  /** Of all its processes, once they have gone. */
+  @Override
   public long cpuMicros() {
     return cpuMicros;
   }
@@ -136,6 +139,7 @@ public final class EnteredCommand {
     return rank != null;
   }
 
+  @Override
   public synchronized void wake() {
     if (alarm != null) {
       alarm.raise();
@@ -188,7 +192,12 @@ public final class EnteredCommand {
       return new End(ExecRequest.FAILED_CODE, TASK_ENDED);
     }
     try {
-      Command command = place.command().further(request, isRank());
+      FarRank far = rank == null ? null : rank.far();
+      ExecRequest here =
+          far == null
+              ? request
+              : far.in(place.cell().files().inside().toString(), place.command().variables());
+      Command command = place.command().further(here, isRank());
       // The task's leftovers are killed, and this with them, before the entrance closes.
       long kills = place.cell().processes().broadcasts(Linux.SIGKILL);
       boolean hasTerminal = request.terminal() != null;

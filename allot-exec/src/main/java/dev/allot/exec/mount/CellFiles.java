@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A cell's folder. The peer changes it only while no task is in the cell. */
@@ -114,6 +115,16 @@ public final class CellFiles {
     Path file = Folders.replace(onHost.resolve(name), "", "rw-------");
     reserve(
         Files.write(file, content, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS), account);
+  }
+
+  /** The folder and its scripts last for one task. */
+  public void addScripts(String folder, Map<String, String> byName) throws IOException {
+    wipe(folder);
+    added.add(folder);
+    Path made = Folders.create(onHost.resolve(folder), "rwxr-xr-x");
+    for (Map.Entry<String, String> script : byName.entrySet()) {
+      var _ = Folders.replace(made.resolve(script.getKey()), script.getValue(), "r-xr-xr-x");
+    }
   }
 
   /** Keeps the file from all other accounts. */

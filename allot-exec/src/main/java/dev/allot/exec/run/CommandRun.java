@@ -10,6 +10,7 @@ import dev.allot.api.Output;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
+import dev.allot.env.Crew;
 import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
@@ -21,6 +22,7 @@ import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.entry.Entrance;
+import dev.allot.exec.entry.FarRank;
 import dev.allot.exec.host.CannotRun;
 import dev.allot.exec.host.LeaseTimer;
 import dev.allot.exec.host.TaskUser;
@@ -44,6 +46,7 @@ import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.output.OutputPipe;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
+import dev.allot.exec.step.FarRanks;
 import dev.allot.exec.step.JobSteps;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
@@ -78,6 +81,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private final RunTimes times;
   private final CompletableFuture<Void> vacated = new CompletableFuture<>();
   private final Entrance entrance;
+  private final FarRanks farRanks;
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile @Nullable JobSteps jobSteps;
@@ -104,8 +108,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       RightOfWay rightOfWay,
       @Nullable FileSupply files,
       @Nullable PeerImages images,
+      FarRank.@Nullable Starter starter,
       KeptRun kept,
       @Nullable FoundRun found) {
+    farRanks = new FarRanks(launch.crew(), starter);
     this.kept = kept;
     this.found = found;
     times = new RunTimes(leaseTimer);
@@ -157,16 +163,24 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   @Override
   public void terminate() {
     desired.setTerminate(true);
+    farRanks.signal(new TaskSignal("TERM", TaskSignal.ALL));
   }
 
   @Override
   public void signal(TaskSignal signal) {
     desired.signal(signal);
+    farRanks.signal(signal);
   }
 
   @Override
   public String admit(ExecRequest request) {
     return entrance.admit(request);
+  }
+
+  /** Null unless it is a further member of a task on several machines. */
+  public @Nullable String memberTicket() {
+    Crew crew = launch.crew();
+    return crew == null || crew.rank() == 0 ? null : crew.self().ticket();
   }
 
   public Entrance entrance() {
@@ -555,7 +569,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
           filtersGpus
               ? Gpus.variablesBehindFilter(requireNonNull(launch.gpus()))
               : cell.server() == null ? Map.of() : ForkServer.VARIABLES;
-      Map<String, String> ofSteps = JobSteps.variablesFor(launch.process().env(), cell.files());
+      Map<String, String> ofSteps = JobSteps.variablesFor(launch, cell.files());
       Map<String, String> own = new HashMap<>(ofCell);
       own.putAll(ofSteps);
       Command command = new Command(launch, tenant.user(), cell.files(), own, image);
@@ -606,6 +620,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
               : new JobSteps(
                   cell,
                   entrance,
+                  farRanks,
                   command.variables(),
                   spawn::setRelays,
                   kept,

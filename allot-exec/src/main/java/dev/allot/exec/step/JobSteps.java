@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Step;
+import dev.allot.env.Crew;
+import dev.allot.env.Runner;
 import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.OutputRelays;
 import dev.allot.exec.entry.Entrance;
@@ -15,11 +17,13 @@ import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.mount.CellFiles;
 import dev.allot.slurm.StepRequest;
 import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.submit.JobShell;
 import dev.allot.slurm.submit.StepPlan;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +55,7 @@ public final class JobSteps implements AutoCloseable {
 
   private final Cell cell;
   private final Entrance entrance;
+  private final FarRanks farRanks;
   private final Map<String, String> ofJob = new TreeMap<>();
   private final Consumer<List<Long>> onRelays;
   private final Executor threads;
@@ -72,6 +77,7 @@ public final class JobSteps implements AutoCloseable {
   public JobSteps(
       Cell cell,
       Entrance entrance,
+      FarRanks farRanks,
       Map<String, String> variables,
       Consumer<List<Long>> onRelays,
       KeptRun kept,
@@ -79,24 +85,34 @@ public final class JobSteps implements AutoCloseable {
     this.kept = kept;
     this.cell = cell;
     this.entrance = entrance;
+    this.farRanks = farRanks;
     variables.forEach(
         (name, value) -> ofJob.put(name, new String(value.getBytes(UTF_8), ISO_8859_1)));
     this.onRelays = onRelays;
     this.threads = threads;
   }
 
-  /** Empty unless sbatch or srun sent a task with these variables. */
-  public static Map<String, String> variablesFor(
-      @Nullable Map<String, String> given, CellFiles files) {
-    return given != null && StepPlan.isJob(given) && files.image() == null
-        ? Map.of(SlurmCaller.SRUN_VARIABLE, files.inside().resolve(PROGRAM).toString())
-        : Map.of();
+  /** Empty unless sbatch or srun sent the task, or this is the first of its several machines. */
+  public static Map<String, String> variablesFor(Runner.Launch launch, CellFiles files) {
+    Map<String, String> given = launch.process().env();
+    Crew crew = launch.crew();
+    if (files.image() != null
+        || (crew == null ? given == null || !StepPlan.isJob(given) : crew.rank() > 0)) {
+      return Map.of();
+    }
+    Map<String, String> own =
+        new HashMap<>(crew == null ? Map.of() : CrewVariables.of(launch, crew, files));
+    own.put(SlurmCaller.SRUN_VARIABLE, files.inside().resolve(PROGRAM).toString());
+    return own;
   }
 
   /** Call it before the task has a process. */
   public void open(UnixAccount account) throws IOException {
     CellFiles files = cell.files();
     files.addProgram(PROGRAM, program.build(files.inside()), account);
+    if (!StepPlan.isJob(ofJob)) {
+      files.addScripts(CrewVariables.FOLDER, JobShell.commandsOfATask());
+    }
     Path socket = files.onHost().resolve(SrunProgram.SOCKET);
     Files.deleteIfExists(socket);
     listenAt(Descriptor.listen(socket));
@@ -232,7 +248,7 @@ public final class JobSteps implements AutoCloseable {
     if (plan == null) {
       srun.exit(answer.code(), "");
     } else if (plan.onOwnTerminal()) {
-      StepPlan.Rank only = plan.ranks(List.of()).getFirst();
+      StepPlan.Rank only = plan.ranks(List.of(new StepPlan.Place(0, List.of()))).getFirst();
       srun.become(only.command(), only.variables());
     } else {
       run(plan, srun, room);
@@ -246,14 +262,15 @@ public final class JobSteps implements AutoCloseable {
     if (turn == null) {
       return;
     }
-    var step = new RunningStep(plan, srun, cell.processes());
+    var step =
+        new RunningStep(plan, srun, cell, ofJob.getOrDefault("CUDA_VISIBLE_DEVICES", ""), farRanks);
     Step begun = plan.begunAt(System.currentTimeMillis());
     note(begun);
     int code = 1;
     boolean ran = false;
     try {
       room.add(room.bytes * begun.ranks());
-      code = step.run(turn.gpus(), entrance, threads);
+      code = step.run(turn.places(), entrance, threads);
       ran = true;
       code = code == 0 && step.lostOutput() ? 1 : code;
     } finally {

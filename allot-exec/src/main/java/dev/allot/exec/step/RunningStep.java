@@ -2,9 +2,12 @@ package dev.allot.exec.step;
 
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Output;
+import dev.allot.exec.cell.Cell;
 import dev.allot.exec.cell.CellProcesses;
 import dev.allot.exec.entry.EnteredCommand;
 import dev.allot.exec.entry.Entrance;
+import dev.allot.exec.entry.FarRank;
+import dev.allot.exec.entry.RankControl;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.slurm.submit.StepPlan;
@@ -41,6 +44,9 @@ final class RunningStep {
   private final StepPlan plan;
   private final SrunProcess srun;
   private final CellProcesses processes;
+  private final String folder;
+  private final String gpus;
+  private final FarRanks farRanks;
   private final StepOutput output = new StepOutput();
   private final List<Rank> ranks = new ArrayList<>();
   private final Map<SrunProcess.FileId, Integer> targets = new HashMap<>();
@@ -52,20 +58,27 @@ final class RunningStep {
   private @Nullable Long timeUpAtNanos;
   private boolean killed;
 
-  RunningStep(StepPlan plan, SrunProcess srun, CellProcesses processes) {
+  /** {@code gpus} are those that the job sees on this machine. */
+  RunningStep(StepPlan plan, SrunProcess srun, Cell cell, String gpus, FarRanks farRanks) {
     this.plan = plan;
     this.srun = srun;
-    this.processes = processes;
+    this.gpus = gpus;
+    this.farRanks = farRanks;
+    processes = cell.processes();
+    folder = cell.files().inside().toString();
   }
 
   /** Returns srun's exit code. No process of the step is left then, nor if it throws. */
-  int run(List<Integer> gpus, Entrance entrance, Executor threads)
+  int run(List<StepPlan.Place> places, Entrance entrance, Executor threads)
       throws IOException, InterruptedException {
-    List<StepPlan.Rank> planned = plan.ranks(gpus);
+    List<StepPlan.Rank> planned = plan.ranks(places);
     List<int[]> streams = openFiles(planned);
     SrunProcess.FileId source = srun.identify(0, "");
     boolean copiesInput =
-        planned.size() > 1 && !plan.readsFile() && source != null && !source.isDevice();
+        (planned.size() > 1 || planned.getFirst().machine() > 0)
+            && !plan.readsFile()
+            && source != null
+            && !source.isDevice();
     int signals = srun.holdSignals();
     try (Descriptor alarm = Descriptor.event();
         Descriptor copier = srun.copyOutput();
@@ -75,10 +88,22 @@ final class RunningStep {
       try {
         for (StepPlan.Rank each : planned) {
           int[] to = streams.get(ranks.size());
-          var request = new ExecRequest(each.command(), each.variables(), "/", null);
-          var how = new EnteredCommand.AsRank(copiesInput ? null : in, to[0] == to[1]);
-          var rank = new Rank(ranks.size(), to, each.label(), planned.size() == 1, alarm);
-          rank.command = entrance.enterRank(request, how, rank, threads);
+          var rank =
+              new Rank(ranks.size(), each.host(), to, each.label(), planned.size() == 1, alarm);
+          if (each.machine() == 0) {
+            var request = new ExecRequest(each.command(), each.variables(), "/", null);
+            var how = new EnteredCommand.AsRank(copiesInput ? null : in, to[0] == to[1], null);
+            rank.command = entrance.enterRank(request, how, rank, threads);
+          } else {
+            rank.command =
+                farRanks.start(
+                    each.machine(),
+                    new FarRank(each.command(), each.variables(), to[0] == to[1], folder, gpus),
+                    rank);
+            if (!copiesInput) {
+              rank.command.write(new byte[0]);
+            }
+          }
           ranks.add(rank);
         }
         follow(alarm, copier);
@@ -86,6 +111,7 @@ final class RunningStep {
         ranks.forEach(rank -> rank.command.abandon());
         for (Rank rank : ranks) {
           rank.ended.await();
+          farRanks.forget(rank.command);
           cpuMicros += rank.command.cpuMicros();
         }
       }
@@ -185,7 +211,9 @@ final class RunningStep {
     rank.noted = true;
     highest = Math.max(highest, code);
     if (code != 0) {
-      output.say(plan.exitNotice(rank.number, code));
+      output.say(
+          "srun: error: %s: task %d: Exited with exit code %d"
+              .formatted(rank.host, rank.number, code));
       if (plan.killsOnBadExit()) {
         stop();
       }
@@ -295,6 +323,7 @@ final class RunningStep {
   /** Its listener's methods come on the rank's own thread. */
   private final class Rank implements EnteredCommand.Listener {
     final int number;
+    final String host;
     final CountDownLatch ended = new CountDownLatch(1);
     final AtomicInteger unread = new AtomicInteger();
     private final List<StepOutput.Lines> lines;
@@ -307,9 +336,10 @@ final class RunningStep {
     private volatile long @Nullable [] broadcasts;
 
     @SuppressWarnings("NullAway.Init") // It needs its listener first.
-    EnteredCommand command;
+    RankControl command;
 
-    Rank(int number, int[] to, String label, boolean only, Descriptor alarm) {
+    Rank(int number, String host, int[] to, String label, boolean only, Descriptor alarm) {
+      this.host = host;
       this.number = number;
       this.alarm = alarm;
       boolean alone = only && label.isEmpty();

@@ -272,9 +272,9 @@ class EntryTest {
       var request = new ExecRequest(List.of("true"), null, null, null);
       String ticket = task.run().admit(request);
       var visitor = new Visitor();
-      assertThat(peer.runner.enter("made up", visitor)).isNull();
-      assertThat(peer.runner.enter(ticket, visitor)).isNotNull();
-      assertThat(peer.runner.enter(ticket, visitor)).isNull();
+      assertThat(peer.runner.enter("made up", null, visitor)).isNull();
+      assertThat(peer.runner.enter(ticket, null, visitor)).isNotNull();
+      assertThat(peer.runner.enter(ticket, null, visitor)).isNull();
       visitor.end.join();
       IntStream.range(0, 65).forEach(_ -> task.run().admit(request));
       assertThatThrownBy(() -> task.run().admit(request)).hasMessageContaining("65 further");

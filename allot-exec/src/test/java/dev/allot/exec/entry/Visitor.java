@@ -40,7 +40,7 @@ public final class Visitor implements EnteredCommand.Listener {
   }
 
   Visitor enter(TestRunner peer, TestRunner.Started task, ExecRequest request) {
-    command = peer.runner.enter(task.run().admit(request), this);
+    command = peer.runner.enter(task.run().admit(request), null, this);
     return this;
   }
 

@@ -237,7 +237,8 @@ final class Forecast {
     List<Member> peers =
         view.members().stream().filter(peer -> peer.takesTasks() && peer.slots() > 0).toList();
     List<Member> fitting = peers.stream().filter(shape::fits).toList();
-    int width = fitting.stream().mapToInt(shape::slotsOn).min().orElse(shape.slots());
+    int width =
+        shape.members() * fitting.stream().mapToInt(shape::slotsOn).min().orElse(shape.slots());
     if (fitting.size() == peers.size() && width == 1 && shape.slowable()) {
       // Claims on their way to workers count among the slots in use, which may so exceed the
       // pool's.

@@ -84,7 +84,8 @@ public final class DemandReader {
         var job = new LimitedJob(part.lane(), line.job());
         long places =
             line.job() == null ? line.tasks() : line.maxRunning() - usedOfJob.getOrDefault(job, 0L);
-        int width = widthOf.apply(line.shape()).orElse(line.shape().slots());
+        int members = line.shape().members();
+        int width = members * widthOf.apply(line.shape()).orElse(line.shape().slots());
         long tasks =
             caps.stream()
                 .mapToLong(cap -> (cap.cap() - usedOfCap.getOrDefault(cap.id(), 0L)) / width)
@@ -94,7 +95,7 @@ public final class DemandReader {
           caps.forEach(cap -> usedOfCap.merge(cap.id(), tasks * width, Long::sum));
           // No new worker would help a task that names its machines.
           if (!line.shape().namesItsHosts()) {
-            counts.merge(normalized(line.shape()), tasks, Long::sum);
+            counts.merge(normalized(line.shape()), tasks * members, Long::sum);
           }
         }
       }
@@ -162,6 +163,7 @@ public final class DemandReader {
         false,
         false,
         null,
-        Shape.ANY_LANE);
+        Shape.ANY_LANE,
+        null);
   }
 }

@@ -67,9 +67,9 @@ public final class ProcessTrace implements Trace, AutoCloseable {
     }
     // The slots add up only after both lines, so they have one time.
     long atMicros = loop.wallMicros();
-    append('S', atMicros, peer, launch.taskId(), launch.attempt(), launch.slots());
+    append('S', atMicros, peer, launch.runName(), launch.attempt(), launch.slots());
     if (launch.speed() < 1) {
-      append('V', atMicros, peer, launch.taskId(), launch.attempt(), (int) (launch.speed() * 1e6));
+      append('V', atMicros, peer, launch.runName(), launch.attempt(), (int) (launch.speed() * 1e6));
     }
   }
 

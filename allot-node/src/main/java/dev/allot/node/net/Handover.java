@@ -73,9 +73,10 @@ final class Handover extends ChannelInboundHandlerAdapter {
 
   private void secured(ChannelHandlerContext context) {
     Channel channel = context.channel();
+    // The desk judges each call by itself, and a member goes by its task's ticket.
+    boolean judged = StreamLinks.isDesk(channel) || StreamLinks.isOfMember(channel);
     try {
-      // The desk judges each call by itself.
-      if (!StreamLinks.isDesk(channel)) {
+      if (!judged) {
         identifier.identify(channel);
       }
       if (StreamLinks.isStream(channel) && PeerTls.credentialOf(channel) != null) {
@@ -85,7 +86,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
       fail(context, e);
       return;
     }
-    if (StreamLinks.isStream(channel) || StreamLinks.isDesk(channel)) {
+    if (StreamLinks.isStream(channel) || judged) {
       context.executor().execute(() -> leaveToStreams(context));
     } else {
       context

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Connections between peers that each carry one command's streams. They use the port and the keys
@@ -39,6 +40,7 @@ public final class StreamLinks {
   private final EventLoopGroup thread = Threads.eventLoop("streams");
   private volatile Consumer<Channel> server = StreamLinks::hangUp;
   private volatile Consumer<Channel> desk = StreamLinks::hangUp;
+  private volatile Consumer<Channel> members = StreamLinks::hangUp;
 
   StreamLinks(PeerTls tls, InetAddress local, Executor resolvers) {
     this.tls = tls;
@@ -54,6 +56,15 @@ public final class StreamLinks {
   /** The same for a worker's calls. Its other end is not identified yet. */
   public void serveDeskWith(Consumer<Channel> newDesk) {
     desk = newDesk;
+  }
+
+  /** The same for the first machine of a task that this peer is a further member of. */
+  public void serveMembersWith(Consumer<Channel> door) {
+    members = door;
+  }
+
+  static boolean isOfMember(Channel channel) {
+    return speaks(channel, PeerTls.MEMBER_PROTOCOL);
   }
 
   static boolean isStream(Channel channel) {
@@ -77,7 +88,7 @@ public final class StreamLinks {
         .addListener(
             moved -> {
               if (moved.isSuccess() && channel.isActive()) {
-                (isDesk(channel) ? desk : server).accept(channel);
+                (isDesk(channel) ? desk : isOfMember(channel) ? members : server).accept(channel);
                 early.forEach(last::fireChannelRead);
                 channel.pipeline().remove(last.handler());
               } else {
@@ -89,12 +100,22 @@ public final class StreamLinks {
 
   /** Gives a secure connection, which reads nothing until it is asked to. */
   public CompletableFuture<Channel> dial(Address to) {
+    return dial(to, tls::asStreamClient);
+  }
+
+  /** The same, but its other end is not identified yet. */
+  public CompletableFuture<Channel> dialMember(Address to) {
+    return dial(to, tls::asMemberClient);
+  }
+
+  private CompletableFuture<Channel> dial(Address to, Function<Channel, SslHandler> client) {
     var secured = new CompletableFuture<Channel>();
     resolvers.execute(
         () -> {
           try {
             ChannelFuture dial =
-                bootstrap(secured).connect(Sockets.resolve(to), new InetSocketAddress(local, 0));
+                bootstrap(secured, client)
+                    .connect(Sockets.resolve(to), new InetSocketAddress(local, 0));
             dial.addListener(
                 _ -> {
                   if (!dial.isSuccess()) {
@@ -108,7 +129,8 @@ public final class StreamLinks {
     return secured;
   }
 
-  private Bootstrap bootstrap(CompletableFuture<Channel> secured) {
+  private Bootstrap bootstrap(
+      CompletableFuture<Channel> secured, Function<Channel, SslHandler> client) {
     return new Bootstrap()
         .group(thread)
         .channel(EpollSocketChannel.class)
@@ -119,13 +141,13 @@ public final class StreamLinks {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                secure(channel, secured);
+                secure(channel, client.apply(channel), secured);
               }
             });
   }
 
-  private void secure(Channel channel, CompletableFuture<Channel> secured) {
-    SslHandler handler = tls.asStreamClient(channel);
+  private static void secure(
+      Channel channel, SslHandler handler, CompletableFuture<Channel> secured) {
     handler.setHandshakeTimeoutMillis(DIAL_TIMEOUT_MS);
     channel.pipeline().addLast(handler, new HangUpOnFailure());
     handler
@@ -134,7 +156,7 @@ public final class StreamLinks {
             handshake -> {
               if (!handshake.isSuccess()) {
                 secured.completeExceptionally(handshake.cause());
-              } else if (isStream(channel)) {
+              } else if (isStream(channel) || isOfMember(channel)) {
                 secured.complete(channel);
               } else {
                 hangUp(channel);

@@ -1,11 +1,13 @@
 package dev.allot.node.stream;
 
+import com.google.common.primitives.Ints;
 import dev.allot.api.ExecFrame;
 import dev.allot.api.ExecFrame.Kind;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
 import dev.allot.exec.entry.EnteredCommand;
+import dev.allot.exec.entry.FarRank;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,6 +15,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.ByteArrayOutputStream;
 import java.net.ProtocolException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,17 +37,21 @@ public final class ExecSession extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Starts the command that a ticket was given for. */
   public interface Door {
-    @Nullable EnteredCommand enter(String ticket, EnteredCommand.Listener listener);
+    /** With a rank, the ticket is that of a member of a task on several machines. */
+    @Nullable EnteredCommand enter(
+        String ticket, @Nullable FarRank rank, EnteredCommand.Listener listener);
   }
 
   private final Channel channel;
   private final Door door;
   private final AtomicInteger credit = new AtomicInteger();
   private String ticket = "";
+  private final ByteArrayOutputStream rank = new ByteArrayOutputStream();
+  private boolean isRank;
   private boolean started;
   private boolean inputEnded;
   private int silentPings;
-  private @Nullable EnteredCommand command;
+  private volatile @Nullable EnteredCommand command;
 
   private ExecSession(Channel channel, Door door) {
     this.channel = channel;
@@ -92,9 +99,15 @@ public final class ExecSession extends SimpleChannelInboundHandler<ByteBuf> {
       steer(command, frame);
     } else if (kind == Kind.TICKET && ticket.isEmpty()) {
       ticket = frame.textAfter(0);
+    } else if (kind == Kind.RANK && rank.size() < FarRank.MOST_BYTES) {
+      rank.writeBytes(frame.payload());
     } else if (kind == Kind.START && !started) {
       started = true;
-      command = door.enter(ticket, new Events());
+      isRank = rank.size() > 0;
+      // A rank's input is bounded by its step, and may come before it has begun.
+      credit.set(isRank ? WINDOW_BYTES : 0);
+      command =
+          door.enter(ticket, isRank ? FarRank.decode(rank.toByteArray()) : null, new Events());
       if (command == null) {
         send(ExecFrame.exit(ExecRequest.FAILED_CODE, "the task has ended, or the call is too old"));
       }
@@ -118,6 +131,9 @@ public final class ExecSession extends SimpleChannelInboundHandler<ByteBuf> {
         running.signal(number);
       }
       case RESIZE -> running.resize(new ExecRequest.WindowSize(frame.number(0), frame.number(1)));
+      case KILL -> running.kill();
+      case UNWANTED ->
+          running.closeOutput(frame.number(0) == 1 ? Output.Stream.STDOUT : Output.Stream.STDERR);
       default -> {}
     }
   }
@@ -141,7 +157,7 @@ public final class ExecSession extends SimpleChannelInboundHandler<ByteBuf> {
   private final class Events implements EnteredCommand.Listener {
     @Override
     public void began() {
-      tookInput(WINDOW_BYTES);
+      tookInput(isRank ? 0 : WINDOW_BYTES);
     }
 
     @Override
@@ -161,7 +177,18 @@ public final class ExecSession extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
+    public void exited(int code) {
+      if (isRank) {
+        send(ExecFrame.of(Kind.EXITED, code));
+      }
+    }
+
+    @Override
     public void ended(int code, String reason) {
+      EnteredCommand over = command;
+      if (isRank && over != null) {
+        send(ExecFrame.of(Kind.CPU, Ints.saturatedCast(over.cpuMicros() / 1000)));
+      }
       send(ExecFrame.exit(code, reason));
     }
   }

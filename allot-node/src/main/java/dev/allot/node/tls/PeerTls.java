@@ -1,5 +1,7 @@
 package dev.allot.node.tls;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.allot.api.ExecFrame;
 import dev.allot.env.Credential;
 import io.netty.channel.Channel;
@@ -16,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509TrustManager;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerTls {
   /** Names a connection on which a worker gets its certificate, and its tasks' files. */
   public static final String DESK_PROTOCOL = "allot-desk/1";
+
+  /** Names one between two machines of a task, which know each other by its ticket alone. */
+  public static final String MEMBER_PROTOCOL = "allot-member/1";
 
   private static final AttributeKey<List<String>> ACCEPTED = AttributeKey.valueOf("accepted");
   private static final AttributeKey<Boolean> SELF_MADE = AttributeKey.valueOf("self-made");
@@ -79,7 +85,8 @@ public final class PeerTls {
       List<String> poolKeys,
       SslContext server,
       SslContext client,
-      SslContext streams) {}
+      SslContext streams,
+      SslContext members) {}
 
   public PeerTls(Keyring keyring) {
     this.keyring = keyring;
@@ -118,6 +125,27 @@ public final class PeerTls {
   /** For a connection that carries a command's streams, and no messages. */
   public SslHandler asStreamClient(Channel channel) {
     return contextsFor(channel).streams().newHandler(channel.alloc());
+  }
+
+  /** It accepts any server, so the caller must prove the other end by {@link #endsOf}. */
+  public SslHandler asMemberClient(Channel channel) {
+    return contextsFor(channel).members().newHandler(channel.alloc());
+  }
+
+  /** The same text at both ends, unless somebody stands between them. */
+  public static String endsOf(Channel channel) throws CertificateException {
+    var own =
+        (X509Certificate)
+            channel
+                .pipeline()
+                .get(SslHandler.class)
+                .engine()
+                .getSession()
+                .getLocalCertificates()[0];
+    return Stream.of(own, certificateOf(channel))
+        .map(Identity::fingerprintOf)
+        .sorted()
+        .collect(joining(" "));
   }
 
   /** It accepts any server, so the caller must look at {@link #certificateOf} before it speaks. */
@@ -191,13 +219,17 @@ public final class PeerTls {
     var server =
         SslContextBuilder.forServer(own.key(), own.certificate())
             .clientAuth(ClientAuth.REQUIRE)
-            .applicationProtocolConfig(offering(ExecFrame.PROTOCOL, DESK_PROTOCOL));
+            .applicationProtocolConfig(
+                offering(ExecFrame.PROTOCOL, DESK_PROTOCOL, MEMBER_PROTOCOL));
     return new Contexts(
         own,
         poolKeys,
         build(server, trust),
         build(clientOf(own), trust),
-        build(clientOf(own).applicationProtocolConfig(offering(ExecFrame.PROTOCOL)), trust));
+        build(clientOf(own).applicationProtocolConfig(offering(ExecFrame.PROTOCOL)), trust),
+        build(
+            clientOf(own).applicationProtocolConfig(offering(MEMBER_PROTOCOL)),
+            new Checker((_, _) -> {})));
   }
 
   /** Pool keys are known by their fingerprints, so names and dates play no part. */

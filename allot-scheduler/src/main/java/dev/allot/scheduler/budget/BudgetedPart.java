@@ -1,6 +1,7 @@
 package dev.allot.scheduler.budget;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
@@ -480,15 +481,17 @@ public final class BudgetedPart {
   private boolean carryOut(Pending waiting) {
     PartOrder.Grant grant = waiting.grant;
     Backlog.Line line = lineOf(grant.shape());
-    Member worker = pool.peer(grant.worker());
-    if (line != null && worker != null && backlog.canFund() && !shuns(line, worker)) {
+    List<PeerId> workers = requireNonNullElse(grant.gang(), List.of(grant.worker()));
+    PeerId unfit = line == null ? null : firstUnfit(line, workers);
+    if (line != null && unfit == null && backlog.canFund()) {
       if (permits.applyAsLong(grant.shape()) >= grant.slots()) {
-        line.grant(
-            grant.worker(),
-            grant.slots(),
-            owed(grant.standing(), grant.shape()),
-            grant.urgency(),
-            grant.offer());
+        Standing standing = owed(grant.standing(), grant.shape());
+        if (grant.gang() == null) {
+          line.grant(grant.worker(), grant.slots(), standing, grant.urgency(), grant.offer());
+        } else {
+          line.grant(
+              workers.stream().map(each -> requireNonNull(pool.peer(each))).toList(), standing);
+        }
         readLines();
         return true;
       }
@@ -497,11 +500,21 @@ public final class BudgetedPart {
       }
       lacksPermitsUntilMs = loop.nowMs() + PERMITS_AWAITED_MS;
     } else if (line != null) {
-      avoid.add(grant.worker());
+      avoid.add(requireNonNullElse(unfit, grant.worker()));
     }
     owner.decline(grant);
     mustReport = true;
     return true;
+  }
+
+  private @Nullable PeerId firstUnfit(Backlog.Line line, List<PeerId> workers) {
+    for (PeerId id : workers) {
+      Member worker = pool.peer(id);
+      if (worker == null || shuns(line, worker)) {
+        return id;
+      }
+    }
+    return null;
   }
 
   private void followDecider() {

@@ -59,12 +59,12 @@ final class Decider {
 
   long gossipTick;
 
-  private final Deciders peer;
-  private final PoolPicture pool;
-  private final Loop loop;
+  final Deciders peer;
+  final PoolPicture pool;
+  final Loop loop;
   private final LaneTally tally;
   private final LaneAccount account;
-  private final Evictor evictor;
+  final Evictor evictor;
   private final LaneGauges gauges = new LaneGauges();
   private final StartShare starts = new StartShare();
 
@@ -123,7 +123,12 @@ final class Decider {
   }
 
   void hear(Member worker, OwnerMessage.Price price) {
-    tally.queues.forEach(queue -> queue.search.hear(worker, price));
+    for (ShapeQueue queue : tally.queues) {
+      queue.search.hear(worker, price);
+      if (queue.gathering != null) {
+        queue.gathering.hear(worker, price);
+      }
+    }
   }
 
   /** Answers whether any shard still reports. */
@@ -156,6 +161,10 @@ final class Decider {
     order.count();
     long searches = tally.queues.stream().filter(queue -> queue.search.hopeful()).count();
     for (ShapeQueue queue : List.copyOf(tally.queues)) {
+      if (queue.gathering != null) {
+        queue.gathering.advance(this);
+        continue;
+      }
       if (searches >= SEARCHES_AT_ONCE && queue.search.idle()) {
         continue;
       }
@@ -239,7 +248,13 @@ final class Decider {
     tally.front.stream().filter(queue -> queue.first).forEach(queue -> queue.search.lookAgain());
 
     for (ShapeQueue queue : tally.front) {
+      if (queue.gathering != null && queue.gathering.keeps(this, worker, terms)) {
+        peer.mail.tell(
+            offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), true));
+        return offer.withSlots(0);
+      }
       if (queue.width() > 1
+          && !queue.shape.isGang()
           && queue.shape.fits(worker)
           && queue.shape.slotsOn(worker) <= terms.keptSlots()
           && !avoids(queue, worker.id())
@@ -279,7 +294,8 @@ final class Decider {
         && tally.anyFirstBefore(
             queue,
             first ->
-                order.owed(first)
+                !first.shape.isGang()
+                    && order.owed(first)
                     && order.mayStart(first)
                     && holds(offer, order.bid(first), worker));
   }
@@ -352,7 +368,10 @@ final class Decider {
     List<LaneReport.Blocked> blocked = new ArrayList<>(0);
     for (ShapeQueue queue : tally.queues) {
       // Other lanes are not due the devices that stand by.
-      long kept = queue.width() * Math.max(0, queue.search.reserved.size() - queue.tasks);
+      long kept =
+          queue.shape.isGang()
+              ? 0
+              : queue.width() * Math.max(0, queue.search.reserved.size() - queue.tasks);
       standbySlots += kept;
       boolean even = !queue.fit.scarce() && queue.fit.usable().even() && !queue.shape.neverSlowed();
       if (!even) {
@@ -465,7 +484,7 @@ final class Decider {
     }
   }
 
-  private static Obstacle commonObstacle(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
+  static Obstacle commonObstacle(ShapeQueue queue, List<RoomSearch.Quote> quotes) {
     Map<Obstacle, Integer> counts = new TreeMap<>();
     for (RoomSearch.Quote quote : quotes) {
       counts.merge(requireNonNullElse(quote.price().obstacle(), Obstacle.SLOTS), 1, Integer::sum);
@@ -478,8 +497,11 @@ final class Decider {
     return most == Obstacle.SLOTS && queue.shape.holdsDevices() ? Obstacle.DEVICE : most;
   }
 
-  private void reserve(ShapeQueue queue, List<PeerId> wanted) {
-    List<PeerId> workers = wanted.stream().filter(each -> !neededByFirst(queue, each)).toList();
+  void reserve(ShapeQueue queue, List<PeerId> wanted) {
+    List<PeerId> workers =
+        queue.shape.isGang()
+            ? wanted
+            : wanted.stream().filter(each -> !neededByFirst(queue, each)).toList();
     if (workers.isEmpty() && !queue.search.reserves()) {
       return;
     }
@@ -500,12 +522,18 @@ final class Decider {
 
   /** {@code shard} is the one whose task freed the room, or a negative number. */
   private void grant(ShapeQueue queue, Member worker, long offer, Urgency urgency, int shard) {
+    grant(queue, List.of(worker), offer, urgency, shard);
+  }
+
+  void grant(ShapeQueue queue, List<Member> members, long offer, Urgency urgency, int shard) {
     long nowMs = loop.nowMs();
+    Member worker = members.getFirst();
     PartState part = nextPart(queue, worker.id(), shard);
-    int slots = queue.shape.slotsOn(worker);
+    int slots = members.stream().mapToInt(queue.shape::slotsOn).sum();
     Standing standing = order.standing(slots).usually(queue.usualMs);
+    List<PeerId> gang = queue.shape.isGang() ? members.stream().map(Member::id).toList() : null;
     PartOrder.Grant grant =
-        new PartOrder.Grant(queue.shape, worker.id(), slots, offer, urgency, standing);
+        new PartOrder.Grant(queue.shape, worker.id(), slots, offer, urgency, standing, gang);
     send(part, new PartOrder(part.shard, lane, peer.nextSerial(), null, 0, 0, grant));
     stirred = true;
     part.waitsSinceMs = nowMs;
@@ -518,7 +546,7 @@ final class Decider {
     if (offer == Offer.NONE) {
       queue.search.reset();
     }
-    queue.search.reserved.remove(worker.id());
+    members.forEach(each -> queue.search.reserved.remove(each.id()));
     evictor.used(worker.id());
     order.count();
   }
@@ -626,7 +654,7 @@ final class Decider {
   }
 
   /** Whether no shard would send such a task there now. */
-  private boolean avoids(ShapeQueue queue, PeerId worker) {
+  boolean avoids(ShapeQueue queue, PeerId worker) {
     Member member = pool.peer(worker);
     if (order.awaitsNews(queue, member)
         || (member != null && order.barred(queue, shape -> shape.fits(member)))) {

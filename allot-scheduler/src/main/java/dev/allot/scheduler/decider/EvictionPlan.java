@@ -48,11 +48,14 @@ final class EvictionPlan {
     return room.holds(bid, peer);
   }
 
-  /** The youngest runs that make room for one more task; null if too few may go. */
-  @Nullable Step next(Victims victims, EvictionBudget.Need need) {
+  /**
+   * The youngest runs that make room for one more task; null if too few may go as well as those
+   * {@code elsewhere}.
+   */
+  @Nullable Step next(Victims victims, EvictionBudget.Need need, List<Victim> elsewhere) {
     long before = tasks();
     List<Clearance.Candidate> runs = new ArrayList<>();
-    List<Victim> going = new ArrayList<>();
+    List<Victim> going = new ArrayList<>(elsewhere);
     Clearance.Space freed = room;
     for (Clearance.Candidate run : candidates) {
       if (victims.mayGo(run.victim(), going, need)) {

@@ -5,6 +5,7 @@ import dev.allot.env.PeerId;
 import dev.allot.scheduler.decider.EvictionBudget.Need;
 import dev.allot.task.Bid;
 import dev.allot.task.Clearance;
+import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -131,6 +132,45 @@ final class Evictor {
     return List.copyOf(clearing);
   }
 
+  /** Clears all of a gang's peers that are not clear yet, or none, as a part would gain nothing. */
+  void clearAll(ShapeQueue queue, List<RoomSearch.Quote> blocked) {
+    if (!looks(queue)) {
+      return;
+    }
+    boolean pressing = pressing(queue);
+    Need need =
+        !pressing
+            ? Need.ORDINARY
+            : queue.search.blockedForMs(loop.nowMs()) < LAST_RESORT_MS
+                ? Need.TAKE_BACK
+                : Need.LAST_RESORT;
+    Bid bid = order.bid(queue);
+    List<Victim> going = new ArrayList<>();
+    List<EvictionPlan.Step> steps = new ArrayList<>();
+    for (RoomSearch.Quote quote : blocked) {
+      Clearance clearance = quote.price().clearance();
+      if (clearance == null) {
+        return;
+      }
+      EvictionPlan plan = new EvictionPlan(quote, clearance, bid);
+      if (plan.tasks() == 0) {
+        EvictionPlan.Step step = plan.next(victims, need, going);
+        if (step == null) {
+          return;
+        }
+        steps.add(step);
+        going.addAll(step.victims());
+      }
+    }
+    long lostMs = Victims.distinct(going).stream().mapToLong(Victim::workMs).sum();
+    if (pressing || lostMs <= missedMs) {
+      missedMs = Math.max(0, missedMs - (double) lostMs);
+      Victims.distinct(going).forEach(victim -> victims.evicted(victim, loop.nowMs()));
+      steps.forEach(
+          step -> mail.tell(step.plan().peer.id(), new WorkerMessage.Evict(step.victims(), bid)));
+    }
+  }
+
   /** Call it when a task is granted that peer's room. */
   void used(PeerId worker) {
     cleared.remove(worker);
@@ -181,7 +221,7 @@ final class Evictor {
   private EvictionPlan.@Nullable Step cheapest(List<EvictionPlan> plans, Prices prices, Need need) {
     EvictionPlan.Step best = null;
     for (EvictionPlan plan : plans) {
-      EvictionPlan.Step step = plan.next(victims, need);
+      EvictionPlan.Step step = plan.next(victims, need, List.of());
       if (step != null
           && (best == null || step.workMs() < best.workMs())
           && Double.isFinite(prices.worth(plan.quoteAfter(step)))) {

@@ -97,6 +97,7 @@ final class FairOrder {
   private long demand;
   private long wokeAtMs;
   private long patientUntilMs;
+  private boolean leadsByGangs;
 
   /** What it would be due if it asked for everything. */
   private double entitlement;
@@ -267,7 +268,7 @@ final class FairOrder {
   List<Bid> bids() {
     List<Bid> bids = new ArrayList<>(1);
     for (ShapeQueue queue : tally.front) {
-      if (mayStart(queue)) {
+      if (mayStart(queue) && !queue.shape.isGang()) {
         bids.add(bid(queue));
       }
     }
@@ -314,6 +315,9 @@ final class FairOrder {
 
   /** Whether the lane has earned the start of such a task, and so need not borrow. */
   boolean owed(ShapeQueue queue) {
+    if (queue.gathering != null && queue.gathering.hasTurn()) {
+      return true;
+    }
     if (modest(queue) || (loop.nowMs() < queue.search.keptUntilMs && keeps(queue))) {
       return true;
     }
@@ -392,6 +396,9 @@ final class FairOrder {
 
   /** The same, on a peer that may be reserved for a rival. */
   boolean keeps(ShapeQueue queue, @Nullable Bid rival) {
+    if (rival != null && rival.shape().isGang()) {
+      return keeps(queue) && bid(queue).overrules(rival);
+    }
     if (rival == null || rival.lane() == lane) {
       return keeps(queue) && (rival == null || rival.width() <= queue.width());
     }
@@ -618,6 +625,11 @@ final class FairOrder {
 
   /** It is long while the lane is within one task of its due. */
   private LaneAccount.Memory memory() {
+    // Its lead must outlast the moment between one gang and the next.
+    leadsByGangs = tally.hasGang() || (leadsByGangs && account.behindMs() < -LaneAccount.BOUND_MS);
+    if (leadsByGangs) {
+      return LaneAccount.Memory.OF_GANGS;
+    }
     LaneAccount.Memory memory = LaneAccount.Memory.SHORT;
     for (ShapeQueue queue : tally.queues) {
       if (queue.tasks > 0
@@ -662,7 +674,7 @@ final class FairOrder {
             ? (float) (loop.nowMs() - queue.search.reservingSinceMs)
             : 0,
         (float) account.starved(),
-        queue.width(),
+        queue.width() / queue.shape.members(),
         queue.tasks == 0 && peersOnStandby(queue) > 0
             ? 0
             : Math.clamp(
@@ -672,7 +684,8 @@ final class FairOrder {
         !queue.slowable || demand <= sureSlots,
         owed && queue.search.obstacle() != null,
         queue.usualMs,
-        queue.peakMb);
+        queue.peakMb,
+        queue.gathering == null ? null : Long.valueOf(queue.gathering.sinceMs));
   }
 
   Standing standing(double more) {

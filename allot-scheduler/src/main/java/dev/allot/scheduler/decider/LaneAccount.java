@@ -18,6 +18,8 @@ final class LaneAccount {
   /** What comes of rounding its due to whole tasks that cannot be slowed is kept for longer. */
   private static final double ROUNDING_BOUND_MS = 300_000;
 
+  private static final double GANGS_AHEAD_MS = 86_400_000;
+
   /** A lane that is due fewer slots passes its bound whenever a task beside its own ends. */
   private static final double SMALL_DUE = 2;
 
@@ -78,7 +80,9 @@ final class LaneAccount {
     LONG_IF_AHEAD,
 
     /** Its tasks come whole, so it meets its due only by turns of more and fewer. */
-    LONG
+    LONG,
+    /** One task may be many times its due, for hours, and the others must have that back. */
+    OF_GANGS
   }
 
   /** Its weighted max-min share, and its part of what the pool serves beyond all shares. */
@@ -153,9 +157,16 @@ final class LaneAccount {
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
     boolean unchecked = due < SMALL_DUE || held > MANY_DUES * due || !tally.slowable();
     double smallMs = unchecked ? SMALL_AHEAD_MS * usualDue / scale() : 0;
-    double aheadMs = memory == Memory.SHORT ? Math.max(fadedMs, smallMs) : ROUNDING_BOUND_MS;
+    double aheadMs =
+        switch (memory) {
+          case SHORT -> Math.max(fadedMs, smallMs);
+          case LONG_IF_AHEAD, LONG -> ROUNDING_BOUND_MS;
+          case OF_GANGS -> GANGS_AHEAD_MS;
+        };
     double mostMs =
-        memory == Memory.LONG ? ROUNDING_BOUND_MS : due < 1 ? Math.max(fadedMs, smallMs) : fadedMs;
+        memory == Memory.LONG || memory == Memory.OF_GANGS
+            ? ROUNDING_BOUND_MS
+            : due < 1 ? Math.max(fadedMs, smallMs) : fadedMs;
     lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());
     wasBehindMs = behindMs();
     undelegatedMs = lagMs - inLedgersMs;
@@ -296,6 +307,12 @@ final class LaneAccount {
     long ms = Math.round(lagMs / parts - partLagMs);
     undelegatedMs -= (double) ms;
     return ms;
+  }
+
+  /** Takes slot-time off its lag that idled for its sake, so that other lanes lose none. */
+  void forfeit(double slotMs) {
+    undelegatedMs -= modest ? 0 : slotMs;
+    lagMs -= modest ? 0 : slotMs;
   }
 
   long takeDueMs() {

@@ -233,6 +233,16 @@ final class LaneTally {
         .sum();
   }
 
+  /** It goes by the reports, so that a new decider knows before it has counted. */
+  boolean hasGang() {
+    for (PartState part : parts.values()) {
+      if (part.hasGang) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean congested() {
     return parts.values().stream().anyMatch(part -> part.report.congested());
   }

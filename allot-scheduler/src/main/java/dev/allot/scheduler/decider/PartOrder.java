@@ -5,6 +5,7 @@ import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.Urgency;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,14 @@ public record PartOrder(
    * One start.
    *
    * @param offer the serial of the offer that it answers, or {@link Offer#NONE}
+   * @param gang null unless it is one: all its peers, from {@code worker} on, whose slots add up
    */
   public record Grant(
-      Shape shape, PeerId worker, int slots, long offer, Urgency urgency, Standing standing) {}
+      Shape shape,
+      PeerId worker,
+      int slots,
+      long offer,
+      Urgency urgency,
+      Standing standing,
+      @Since(7) @Nullable List<PeerId> gang) {}
 }

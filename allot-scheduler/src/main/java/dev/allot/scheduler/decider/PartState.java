@@ -39,6 +39,8 @@ final class PartState {
   /** Its owner has changed or is late with an answer, so a grant would probably waste its room. */
   boolean doubted;
 
+  boolean hasGang;
+
   private final Deque<Sent> unobeyed = new ArrayDeque<>();
 
   // Sums over those. Thousands may be on their way, and they are counted at each further grant.
@@ -95,7 +97,11 @@ final class PartState {
 
   private void readReport() {
     byShape.clear();
-    report.shapes().forEach(each -> byShape.put(each.shape(), each));
+    hasGang = false;
+    for (PartReport.OfShape each : report.shapes()) {
+      byShape.put(each.shape(), each);
+      hasGang |= each.shape().isGang();
+    }
     report.avoid().forEach(worker -> avoidedUntilMs.put(worker, heardAtMs + AVOIDED_MS));
   }
 

@@ -5,6 +5,7 @@ import dev.allot.task.Bid;
 import dev.allot.task.Shape;
 import java.util.Comparator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A lane's tasks of one shape, on all its shards. Its decider counts them anew at each change. */
 final class ShapeQueue {
@@ -20,6 +21,10 @@ final class ShapeQueue {
   final RoomSearch search = new RoomSearch();
 
   final Standby standby = new Standby();
+
+  /** Null unless it is a gang's, whose room is found by this and by no offer. */
+  final @Nullable Gathering gathering;
+
   Ring.Fit fit;
 
   /** Neither its shape nor its lane forbids slowing. */
@@ -63,6 +68,7 @@ final class ShapeQueue {
   ShapeQueue(Shape shape, Ring.Fit fit) {
     this.shape = shape;
     this.fit = fit;
+    gathering = shape.isGang() ? new Gathering(this) : null;
   }
 
   boolean unused() {
@@ -126,6 +132,7 @@ final class ShapeQueue {
    */
   boolean mayPass(ShapeQueue other) {
     return other.search.reserves()
+        && !other.shape.isGang()
         && other.search.obstacle() != null
         && (brief() || (usualMs == 0 && claimed == 0 && !search.reserves()));
   }

@@ -57,6 +57,7 @@ final class Standby {
         worthKeeping
             || (queue.search.blockedForMs(nowMs) >= HARD_TO_FIND_MS
                 && queue.wide()
+                && !queue.shape.isGang()
                 && queue.shape.holdsDevices()
                 && suitsAll(queue.shape, ring));
   }

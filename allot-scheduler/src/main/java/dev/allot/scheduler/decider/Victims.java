@@ -1,6 +1,7 @@
 package dev.allot.scheduler.decider;
 
 import dev.allot.task.Victim;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +30,24 @@ final class Victims {
     if (lane == null) {
       return false;
     }
-    for (Victim other : chosen) {
+    if (chosen.stream().anyMatch(victim::isOfClaimOf)) {
+      return true;
+    }
+    for (Victim other : distinct(chosen)) {
       lane = other.lane() == victim.lane() ? lane.less(other) : lane;
     }
     return EvictionBudget.allows(lane, victim, need, pool);
+  }
+
+  /** Each member of a gang stands for all of it. */
+  static List<Victim> distinct(List<Victim> victims) {
+    List<Victim> claims = new ArrayList<>();
+    for (Victim victim : victims) {
+      if (claims.stream().noneMatch(victim::isOfClaimOf)) {
+        claims.add(victim);
+      }
+    }
+    return claims;
   }
 
   void evicted(Victim victim, long nowMs) {

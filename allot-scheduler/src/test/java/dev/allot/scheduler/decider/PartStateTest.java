@@ -20,7 +20,7 @@ class PartStateTest {
     PartState part = new PartState(PeerId.ANY, report(1, 0), 0);
     var grant =
         new PartOrder.Grant(
-            Shape.PLAIN, PeerId.ANY, 1, 0, Urgency.PAYS, new Standing(1, false, false));
+            Shape.PLAIN, PeerId.ANY, 1, 0, Urgency.PAYS, new Standing(1, false, false), null);
     for (long sent = 1; sent <= TASKS; sent++) {
       part.sent(new PartOrder(0, 1, sent, null, 10, 0, grant), 0);
       assertThat(part.tasks(Shape.PLAIN)).isEqualTo(TASKS - sent);

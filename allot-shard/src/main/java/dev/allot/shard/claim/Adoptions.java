@@ -41,6 +41,7 @@ public final class Adoptions {
   private final ShardBatch batch;
   private final WorkerOrders outbox;
   private final Router router;
+  private final Gangs gangs;
   private final Consumer<Claim> lose;
   private final Loop loop;
 
@@ -56,10 +57,17 @@ public final class Adoptions {
     }
   }
 
-  Adoptions(ShardState state, WorkerOrders outbox, Router router, Consumer<Claim> lose, Loop loop) {
+  Adoptions(
+      ShardState state,
+      WorkerOrders outbox,
+      Router router,
+      Gangs gangs,
+      Consumer<Claim> lose,
+      Loop loop) {
     this.state = state;
     this.outbox = outbox;
     this.router = router;
+    this.gangs = gangs;
     this.lose = lose;
     this.loop = loop;
     batch = state.cache.batch;
@@ -218,7 +226,11 @@ public final class Adoptions {
 
   private void consider(Member heir, OwnerMessage.Orphan orphan) {
     Claim claim = state.claims.get(orphan.task());
-    if (claim == null || !mayAdopt(heir, orphan, claim)) {
+    if (claim != null && claim.gang() != null && claim.number() == orphan.claim()) {
+      gangs
+          .adopt(heir, orphan.usedMs(), claim)
+          .ifPresent(allowanceMs -> answer(heir.id(), orphan, allowanceMs));
+    } else if (claim == null || !mayAdopt(heir, orphan, claim)) {
       answer(heir.id(), orphan, 0);
     } else if (claim.state() == Claim.State.PARKED) {
       TaskQueue queue = state.queueOf(claim.task());

@@ -10,6 +10,7 @@ import dev.allot.api.SlowStart;
 import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
+import dev.allot.env.Sealer;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.meter.Run;
@@ -27,6 +28,7 @@ import dev.allot.shard.usage.UsageHistory;
 import dev.allot.task.Assignment;
 import dev.allot.task.Outcome;
 import dev.allot.task.OwnerMessage;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import dev.allot.task.TaskRef;
 import dev.allot.task.TimeLimit;
@@ -64,6 +66,7 @@ public final class Claims {
   private final Loop loop;
   private final Adoptions adoptions;
   private final SharedCommits commits;
+  private final Gangs gangs;
 
   /** The requests of claims granted in this term, which saves reading them again. */
   private final Map<TaskRef, OpenTask> requests = new HashMap<>();
@@ -96,6 +99,7 @@ public final class Claims {
       TrackRecords trackRecords,
       SharedCommits commits,
       Router router,
+      Sealer sealer,
       Runnable onWaiting,
       Loop loop) {
     this.commits = commits;
@@ -109,25 +113,48 @@ public final class Claims {
     this.trackRecords = trackRecords;
     this.loop = loop;
     state.onNewTimeLimit(this::check);
-    adoptions = new Adoptions(state, outbox, router, this::expire, loop);
+    gangs = new Gangs(state, outbox, router, sealer, this::closeGang, loop);
+    adoptions = new Adoptions(state, outbox, router, gangs, this::expire, loop);
+  }
+
+  public Gangs gangs() {
+    return gangs;
   }
 
   public Adoptions adoptions() {
     return adoptions;
   }
 
-  /** Gives a queue's next task to a worker, with as much of a deposit as the shard can raise. */
+  /**
+   * Gives a queue's next task to a worker, with as much of a deposit as the shard can raise. A gang
+   * goes to all its members, of which the worker is the first.
+   */
   public void grant(
-      TaskQueue queue, PeerId worker, int slots, Standing standing, Urgency urgency, long offer) {
+      TaskQueue queue,
+      PeerId worker,
+      int slots,
+      Standing standing,
+      Urgency urgency,
+      long offer,
+      @Nullable List<Member> gang) {
     OpenTask task = backlog.take(queue);
     Claim waiting = requireNonNullElse(state.claims.get(task.ref()), Claim.first(task.ref()));
     Member member = router.view().member(worker);
     String host = member == null ? null : member.host();
-    long wantedMs = task.spec().policy().runsAtMostOnce() ? 0 : slots * Purse.FIRST_ALLOWANCE_MS;
+    long wantedMs =
+        task.spec().policy().runsAtMostOnce() || gang != null
+            ? 0
+            : slots * Purse.FIRST_ALLOWANCE_MS;
     long allowanceMs = Math.min(wantedMs, queue.lanePart.purse().raisableMs());
     Claim claim =
         waiting.granted(state.nextClaim++, worker, host, slots, allowanceMs, loop.wallMs());
     claim = adoptions.withCustody(claim);
+    if (gang != null) {
+      Shape shape = queue.lanePart.shapeOf(queue);
+      claim =
+          claim.among(
+              gang.stream().map(each -> Claim.Berth.on(each, shape.slotsOn(each))).toList());
+    }
     queue.lanePart.purse().deposit(claim.allowanceMs());
     state.setClaim(task.ref(), claim);
     queue.lanePart.meter().told(claim.number(), standing);
@@ -146,8 +173,7 @@ public final class Claims {
       requests.put(task.ref(), task);
     }
     unconfirmed.put(claim.number(), new Unconfirmed(task.ref(), loop.nowMs()));
-    outbox.assign(
-        worker,
+    var assignment =
         new Assignment(
             task.ref(),
             claim.number(),
@@ -165,10 +191,15 @@ public final class Claims {
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane())),
             state.attemptsSkippedBy(task.ref()),
-            task.spec().process().isSleep() || router.view().level() < 7
+            task.spec().process().isSleep() || router.view().level() < 7 || gang != null
                 ? null
-                : trackRecords.granted(
-                    queue.lanePart.lane(), state.shard, claim.number(), worker)));
+                : trackRecords.granted(queue.lanePart.lane(), state.shard, claim.number(), worker),
+            null);
+    if (gang == null) {
+      outbox.assign(worker, assignment);
+    } else {
+      gangs.assign(claim, gang, assignment);
+    }
     if (queue.control.timeLimit() != null) {
       check(claim);
     }
@@ -199,7 +230,9 @@ public final class Claims {
       claim = claim.holding(claim.allowanceMs() + topUpMs, claim.slots());
       state.setClaim(run.task(), claim);
     }
-    if (paid || run.missedTopUp()) {
+    if (claim.gang() != null) {
+      gangs.fund(claim, standing);
+    } else if (paid || run.missedTopUp()) {
       outbox
           .to(run.worker())
           .renewals()
@@ -212,12 +245,15 @@ public final class Claims {
   public void receive(PeerId worker, OwnerMessage.Report report) {
     for (OwnerMessage.Progress told : report.progress()) {
       Claim claim = state.claims.get(told.task());
-      OwnerMessage.Progress news =
-          claim == null ? told : told.usedAtMost(claim.mostUseMs(worker, loop.wallMs()));
-      if (claim != null && claim.number() == news.claim()) {
-        if (!holds(worker, claim)) {
+      if (claim != null && claim.number() == told.claim()) {
+        OwnerMessage.Progress whole =
+            claim.gang() != null
+                ? gangs.hear(worker, claim, told)
+                : holds(worker, claim) ? told : null;
+        if (whole == null) {
           continue;
         }
+        OwnerMessage.Progress news = whole.usedAtMost(claim.mostUseMs(worker, loop.wallMs()));
         Meter meter = state.queueOf(news.task()).lanePart.meter();
         Run run = meter.progress(news);
         Standing standing = meter.standing(news.claim());
@@ -241,7 +277,7 @@ public final class Claims {
         outbox
             .to(worker)
             .checks()
-            .add(new WorkerMessage.Check(news.task(), news.claim(), true, null));
+            .add(new WorkerMessage.Check(told.task(), told.claim(), true, null));
       }
     }
     for (TaskRef task : report.chronic()) {
@@ -279,9 +315,13 @@ public final class Claims {
     List<Claim> orphans =
         state.claims.values().stream()
             .filter(
-                claim -> claim.holdsSlots() && view.member(requireNonNull(claim.worker())) == null)
+                claim ->
+                    claim.holdsSlots()
+                        && claim.gang() == null
+                        && view.member(requireNonNull(claim.worker())) == null)
             .toList();
     orphans.forEach(this::reclaim);
+    gangs.reviewAll();
     state.cache.batch.whenThereIsRoom(
         new Deferred(Step.FENCE, view.epoch()), () -> state.fencedEpoch = view.epoch());
     return !orphans.isEmpty();
@@ -390,7 +430,13 @@ public final class Claims {
     if (inArrears()) {
       state.laneParts.values().forEach(lanePart -> lanePart.purse().empty());
       for (Outcome outcome : List.copyOf(unpaid.values())) {
-        receive(requireNonNull(claimOf(outcome.task()).worker()), outcome);
+        Claim claim = claimOf(outcome.task());
+        if (claim.gang() == null) {
+          receive(requireNonNull(claim.worker()), outcome);
+        } else {
+          unpaid.remove(claim.task());
+          gangs.review(claim);
+        }
       }
     }
   }
@@ -398,7 +444,12 @@ public final class Claims {
   private void receive(PeerId worker, Outcome outcome) {
     Claim claim = state.claims.get(outcome.task());
     if (claim != null && outcome.claim() == claim.number()) {
-      if (disowns(worker, claim, outcome)) {
+      if (claim.gang() != null) {
+        if (gangs.hear(
+            worker, claim, outcome.meteredAtMost(claim.mostUseMs(worker, loop.wallMs())))) {
+          return;
+        }
+      } else if (disowns(worker, claim, outcome)) {
         expire(claim);
       } else if (holds(worker, claim)) {
         Outcome allowed = outcome.meteredAtMost(claim.mostUseMs(worker, loop.wallMs()));
@@ -417,6 +468,26 @@ public final class Claims {
   /** Runs work for a task that stands so, or that is in a hurry if that is null. */
   public void inItsTime(@Nullable Standing standing, Runnable work) {
     commits.within(standing == null ? 0 : standing.patienceMs(), state.cache.batch, work);
+  }
+
+  /** No member of it runs any more. One may be removed while this waits for room. */
+  private void closeGang(Claim claim) {
+    state.cache.batch.use();
+    whileOpen(
+        Step.RECORD,
+        claim,
+        open -> {
+          if (gangs.isOver(open)) {
+            Outcome whole =
+                gangs.outcomeOf(open, () -> taskOf(open).spec().policy().runsAtMostOnce());
+            if (whole == null) {
+              lose(open);
+            } else {
+              PeerId first = requireNonNull(open.worker());
+              record(first, open, whole.meteredAtMost(open.mostUseMs(first, loop.wallMs())));
+            }
+          }
+        });
   }
 
   private static boolean holds(PeerId worker, Claim claim) {
@@ -460,7 +531,7 @@ public final class Claims {
             ? null
             : queue.lanePart.waits.explain(wait, outcome.prelude());
     queue.lanePart.ended(queue, claim, outcome, loop.nowMs());
-    if (!task.spec().process().isSleep()) {
+    if (!task.spec().process().isSleep() && claim.gang() == null) {
       trackRecords.ended(queue.lanePart.lane(), state.shard, claim, outcome);
     }
     end(
@@ -638,6 +709,7 @@ public final class Claims {
   }
 
   private void forget(Claim claim) {
+    gangs.forget(claim);
     requests.remove(claim.task());
     unconfirmed.remove(claim.number());
     firstWaits.remove(claim.number());

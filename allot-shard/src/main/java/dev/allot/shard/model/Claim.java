@@ -2,6 +2,7 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.Attempt;
 import dev.allot.api.Since;
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * @param evictions the attempts that were killed for what others use
  * @param custody null while the task waits, and before level 7
  * @param absence null unless it is parked
+ * @param gang null unless it is with several workers. Then {@code worker} is the first, {@code
+ *     host} lists them all, and its slots and allowance are those of all together.
  */
 public record Claim(
     TaskRef task,
@@ -65,7 +68,8 @@ public record Claim(
     long cpuMs,
     int evictions,
     @Since(7) @Nullable Custody custody,
-    @Since(7) @Nullable Absence absence) {
+    @Since(7) @Nullable Absence absence,
+    @Since(7) @Nullable List<Berth> gang) {
   private static final int MAX_ENDS_KEPT = 10;
 
   /**
@@ -100,6 +104,19 @@ public record Claim(
     PRESENT,
     /** It has left in order to be started again. */
     EXPECTED
+  }
+
+  /**
+   * One member of a gang.
+   *
+   * @param disk its worker's, by which an heir is known
+   * @param goneAtMs when its worker was removed; null unless the gang has since waited for an heir
+   */
+  @Since(7)
+  public record Berth(PeerId worker, String host, int slots, long disk, @Nullable Long goneAtMs) {
+    public static Berth on(Member peer, int slots) {
+      return new Berth(peer.id(), peer.host(), slots, peer.disk(), null);
+    }
   }
 
   /** Each but the first two holds slots on a worker. */
@@ -151,7 +168,8 @@ public record Claim(
 
   public static Claim first(TaskRef task) {
     return new Claim(
-        task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0, 0, null, null);
+        task, 0, null, List.of(), 0, 0, 0, 0, 0, false, 0, null, null, false, 0, 0, null, null,
+        null);
   }
 
   public Claim granted(
@@ -176,6 +194,7 @@ public record Claim(
         cpuMs,
         evictions,
         null,
+        null,
         null);
   }
 
@@ -187,6 +206,44 @@ public record Claim(
         slots,
         new Custody(member.disk(), member.node(), era, false, member.credential()),
         null);
+  }
+
+  /** Its first member's heir becomes its worker. */
+  public Claim among(List<Berth> members) {
+    List<PeerId> peers = new ArrayList<>(attempts);
+    peers.set(peers.size() - 1, members.getFirst().worker());
+    return new Claim(
+        task,
+        number,
+        peers.getLast(),
+        List.copyOf(peers),
+        failures,
+        peerFaults,
+        chargedMs,
+        allowanceMs,
+        grantedAtMs,
+        stopping,
+        slots,
+        members.stream().map(Berth::host).collect(joining(",")),
+        ends,
+        stopAsked,
+        cpuMs,
+        evictions,
+        custody,
+        absence,
+        List.copyOf(members));
+  }
+
+  /** Those that have it. */
+  public List<PeerId> workers() {
+    return gang != null
+        ? gang.stream().map(Berth::worker).toList()
+        : worker == null ? List.of() : List.of(worker);
+  }
+
+  /** A member's part of its allowance. */
+  public long allowanceOf(Berth member) {
+    return allowanceMs * member.slots() / slots;
   }
 
   public Claim parked(Absence since) {
@@ -241,6 +298,7 @@ public record Claim(
         cpuMs,
         evictions + 1,
         null,
+        null,
         null);
   }
 
@@ -281,7 +339,8 @@ public record Claim(
         cpuMs,
         evictions,
         kept,
-        away);
+        away,
+        gang);
   }
 
   public Claim askedToStop() {
@@ -311,7 +370,8 @@ public record Claim(
         cpuMs,
         evictions,
         custody,
-        absence);
+        absence,
+        gang);
   }
 
   /** {@code end} is null if the attempt never started. */
@@ -340,13 +400,14 @@ public record Claim(
         cpuMs,
         evictions,
         null,
+        null,
         null);
   }
 
   private Claim waiting(List<PeerId> made, int failed, int faults, long charged, long cpu) {
     return new Claim(
         task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false, cpu,
-        evictions, null, null);
+        evictions, null, null, null);
   }
 
   /** The most slot-time that is believed of this peer. One that joined by token may lie. */

@@ -149,13 +149,18 @@ public final class LanePart {
     PeerId worker = requireNonNull(claim.worker());
     if (outcome.kind() == Outcome.Kind.GIVEN_BACK) {
       meter.givenBack(claim.number());
-      refusals.add(new Refusal(worker, shapeOf(queue), outcome.obstacle()));
+      if (claim.gang() == null) {
+        refusals.add(new Refusal(worker, shapeOf(queue), outcome.obstacle()));
+      }
       if (outcome.cause() == Outcome.Cause.FAILS_HERE) {
         queue.failingPeers().warned(worker, nowMs);
       }
       return;
     }
     meter.ended(outcome);
+    if (claim.gang() != null) {
+      return;
+    }
     boolean failed = outcome.kind() == Outcome.Kind.RAN && outcome.ending() == Task.State.FAILED;
     if (failed && claim.failures() > 0) {
       queue.failingPeers().failedAgain(nowMs);

@@ -93,34 +93,38 @@ public final class Results {
     FileSpec files = result == null ? spec.process().files() : null;
     TaskQueue queue = state.queueOf(task.ref());
     long jobId = state.shownJobIdOf(queue);
-    return new Task(
-        new TaskId(state.shard, task.ref()).toString(),
-        spec.key(),
-        spec.lane(),
-        taskState,
-        task.acceptedAtMs(),
-        attempts.size(),
-        result,
-        spec.job().name(),
-        resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
-        mayBeRerun ? forRerun(task) : null,
-        (running && state.suspended(task.ref())) ? true : null,
-        running ? Double.valueOf(speedOf(claim)) : null,
-        CommandText.of(spec.process()),
-        spec.sender() == null ? null : spec.sender().name(),
-        running ? claim.host() : null,
-        running ? Long.valueOf(claim.grantedAtMs()) : null,
-        claim.ends(),
-        spec.process().pathOf(spec.process().stdout()),
-        spec.process().pathOf(spec.process().stderr()),
-        (running && claim.state() == Claim.State.PARKED) ? Explanation.Cause.SUSPENDED : null,
-        spec.job().position(),
-        jobId > 0 ? Long.valueOf(jobId) : null,
-        spec.tags(),
-        result == null ? spec.process().sets() : null,
-        files == null ? null : files.inputFrom(),
-        queue.control.timeLimitMs(),
-        queue.control.maxRunning());
+    var shown =
+        new Task(
+            new TaskId(state.shard, task.ref()).toString(),
+            spec.key(),
+            spec.lane(),
+            taskState,
+            task.acceptedAtMs(),
+            attempts.size(),
+            result,
+            spec.job().name(),
+            resultNamesPeer ? null : attempts.stream().map(PeerId::toString).toList(),
+            mayBeRerun ? forRerun(task) : null,
+            (running && state.suspended(task.ref())) ? true : null,
+            running ? Double.valueOf(speedOf(claim)) : null,
+            CommandText.of(spec.process()),
+            spec.sender() == null ? null : spec.sender().name(),
+            running ? claim.host() : null,
+            running ? Long.valueOf(claim.grantedAtMs()) : null,
+            claim.ends(),
+            spec.process().pathOf(spec.process().stdout()),
+            spec.process().pathOf(spec.process().stderr()),
+            (running && claim.state() == Claim.State.PARKED) ? Explanation.Cause.SUSPENDED : null,
+            spec.job().position(),
+            jobId > 0 ? Long.valueOf(jobId) : null,
+            spec.tags(),
+            result == null ? spec.process().sets() : null,
+            files == null ? null : files.inputFrom(),
+            queue.control.timeLimitMs(),
+            queue.control.maxRunning());
+    return running && claim.gang() != null
+        ? shown.withMembers(claim.workers().stream().map(PeerId::toString).toList())
+        : shown;
   }
 
   /** As it is shown to those who may run it again. */

@@ -252,15 +252,18 @@ public final class ShardState {
     for (Claim claim : claims.values()) {
       if (claim.awaitsOutcome()) {
         PeerId worker = requireNonNull(claim.worker());
-        boolean suspect = !view.trusts(worker);
-        if (!suspect && !silentWorkers.contains(worker)) {
+        boolean suspect =
+            claim.gang() == null
+                ? !view.trusts(worker)
+                : !claim.workers().stream().allMatch(view::trusts);
+        if (!suspect && !silentWorkers.contains(worker) && claim.gang() == null) {
           continue;
         }
         boolean mayBeParked =
             suspect
                 && patienceMs(claim, loop.wallMs() - claim.grantedAtMs(), Claim.Heir.UNKNOWN) > 0;
         queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
-        if (suspect) {
+        if (suspect && claim.gang() == null) {
           silent.add(worker);
         }
       }

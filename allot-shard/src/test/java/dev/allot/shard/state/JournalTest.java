@@ -82,7 +82,7 @@ class JournalTest {
           task,
           new Claim(
               task, 0, null, List.of(), 10, 0, 0, 0, 0, false, 0, null, ends, false, 0, 0, null,
-              null));
+              null, null));
     }
   }
 

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import dev.allot.env.Crew;
 import dev.allot.env.PeerId;
 import dev.allot.membership.message.MembershipFact;
 import dev.allot.shard.ShardFacts;
@@ -66,8 +67,11 @@ public final class AdoptionCheck implements Observer {
         Claim claim = committed.get(new Grant(shard, number, peer));
         CONSERVATION.require(
             claim != null, "%s adopts claim %d with no committed escrow", machine, number);
-        String taskId = new TaskId(shard, requireNonNull(claim).task()).toString();
-        runs.adopted(machine, peer, taskId, claim.attempts().size(), claim.allowanceMs());
+        int rank = requireNonNull(claim).workers().indexOf(peer);
+        String name = Crew.runName(new TaskId(shard, claim.task()).toString(), rank);
+        long allowanceMs =
+            claim.gang() == null ? claim.allowanceMs() : claim.allowanceOf(claim.gang().get(rank));
+        runs.adopted(machine, peer, name, claim.attempts().size(), allowanceMs);
       }
       default -> {}
     }
@@ -127,6 +131,10 @@ public final class AdoptionCheck implements Observer {
         RECOVERY.require(isTrue(absence.heir(), claim), "no such heir is known: %s", claim);
         long leastMs = absence.heir() == Claim.Heir.UNKNOWN ? MINUTE_MS : KEPT_AFTER_MS;
         RECOVERY.require(absence.ranMs() >= leastMs, "a brief run is waited for: %s", claim);
+      } else if (claim.gang() != null) {
+        claim
+            .workers()
+            .forEach(member -> committed.put(new Grant(shard, claim.number(), member), claim));
       } else if (claim.wasAdopted()) {
         committed.putIfAbsent(
             new Grant(shard, claim.number(), requireNonNull(claim.worker())), claim);

@@ -9,6 +9,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Crew;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
@@ -39,6 +40,7 @@ public final class CommitCheck implements Observer {
   private final Map<Term, Long> fencedEpochs = new HashMap<>();
   private final Set<Grant> grants = new HashSet<>();
   private final Set<String> recorded = new HashSet<>();
+  private final Map<String, List<PeerId>> gangs = new HashMap<>();
 
   private final Table<Integer, Long, Integer> laneByQueue = HashBasedTable.create();
 
@@ -114,7 +116,9 @@ public final class CommitCheck implements Observer {
         .forEach(queue -> laneByQueue.put(term.shard(), queue.id(), queue.key().lane()));
     for (Claim claim : changes.claims()) {
       PeerId worker = claim.worker();
-      if (worker != null && claim.holdsSlots()) {
+      if (claim.gang() != null) {
+        checkGang(term, claim, changes.fencedEpoch());
+      } else if (worker != null && claim.holdsSlots()) {
         RECOVERY.require(
             !views.removedBy(worker, changes.fencedEpoch()),
             "%s is fenced, but has %s",
@@ -136,6 +140,24 @@ public final class CommitCheck implements Observer {
     }
   }
 
+  /** How long it may wait for a removed member's heir is for the {@link GangCheck} to say. */
+  private void checkGang(Term term, Claim claim, long fencedEpoch) {
+    String taskId = new TaskId(term.shard(), claim.task()).toString();
+    List<Claim.Berth> gang = requireNonNull(claim.gang());
+    gangs.put(taskId, claim.workers());
+    for (int rank = 0; rank < gang.size(); rank++) {
+      Claim.Berth member = gang.get(rank);
+      RECOVERY.require(
+          member.goneAtMs() != null || !views.removedBy(member.worker(), fencedEpoch),
+          "%s is fenced, but has %s",
+          member.worker(),
+          claim);
+      if (claim.allowanceMs() > 0) {
+        grants.add(new Grant(Crew.runName(taskId, rank), claim.attempts().size(), member.worker()));
+      }
+    }
+  }
+
   private void checkResult(Term term, Task task) {
     ONE_RESULT.require(recorded.add(task.id()), "a second result: %s", task);
     String worker = requireNonNull(task.result()).peer();
@@ -145,7 +167,8 @@ public final class CommitCheck implements Observer {
     PeerId peer = new PeerId(HexFormat.fromHexDigitsToLong(worker));
     if (task.state() == Task.State.LOST) {
       ONE_RESULT.require(
-          views.removed(peer) || endedByTaskWait.test(task),
+          gangs.getOrDefault(task.id(), List.of(peer)).stream().anyMatch(views::removed)
+              || endedByTaskWait.test(task),
           "lost, though its peer is a member: %s",
           task);
     } else {

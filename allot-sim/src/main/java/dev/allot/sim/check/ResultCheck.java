@@ -6,6 +6,7 @@ import static dev.allot.sim.check.Promise.PLACEMENT;
 import static dev.allot.sim.check.Promise.RECOVERY;
 import static dev.allot.sim.check.Promise.SUSPENSION;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Result;
 import dev.allot.api.Task;
@@ -97,7 +98,9 @@ final class ResultCheck {
             .sum();
     long leastMs =
         state == Task.State.SUCCEEDED
-            ? lengthMs(story.request()) * story.request().slotsOrDefault()
+            ? lengthMs(story.request())
+                * story.request().slotsOrDefault()
+                * requireNonNullElse(story.request().machines(), 1)
             : 0;
     CONSERVATION.require(
         leastMs <= result.chargedMs() && result.chargedMs() <= mostMs,

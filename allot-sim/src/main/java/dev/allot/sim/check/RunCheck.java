@@ -10,6 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Crew;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.membership.message.MembershipFact;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Judges each start, change of speed, suspension and resumption of a task as it happens. */
 public final class RunCheck implements Observer {
@@ -105,10 +107,25 @@ public final class RunCheck implements Observer {
   @Override
   public void runStarted(
       Machine machine, PeerId peer, String taskId, int attempt, TaskRequest request) {
-    TaskStory story = tasks.exists(request.key(), taskId);
+    TaskStory story = tasks.exists(request.key(), Crew.taskIdIn(taskId));
     TaskStory.Run run = new TaskStory.Run(story, peer, attempt, request, pool.world().nowMicros());
     workersOfProcess.computeIfAbsent(machine, _ -> new HashSet<>()).add(peer);
     checkPlacement(machine, story);
+    if (Crew.namesFurtherMember(taskId)) {
+      story.members.add(run);
+    } else {
+      checkAttempt(taskId, story, run, request);
+      story.runs.add(run);
+    }
+    started.put(new Attempt(taskId, attempt), run);
+    running.put(new Attempt(taskId, attempt), run);
+    occupy(machine, run);
+    checkCaps(run);
+  }
+
+  private void checkAttempt(
+      String taskId, TaskStory story, TaskStory.Run run, TaskRequest request) {
+    int attempt = run.attempt;
     Promise.DURABILITY.require(
         Objects.equals(request.env(), story.request().env())
             && Objects.equals(request.stdin(), story.request().stdin()),
@@ -129,17 +146,16 @@ public final class RunCheck implements Observer {
       repeatedRuns++;
       checkLeases(taskId, run);
     }
-    story.runs.add(run);
-    started.put(new Attempt(taskId, attempt), run);
-    running.put(new Attempt(taskId, attempt), run);
-    occupy(machine, run);
-    checkCaps(run);
   }
 
   private void checkLeases(String taskId, TaskStory.Run run) {
     for (Machine other : pool.world().machines()) {
       ONE_RESULT.require(
-          other.actingCommands().stream().noneMatch(launch -> launch.taskId().equals(taskId)),
+          other.actingCommands().stream()
+              .noneMatch(
+                  launch ->
+                      launch.taskId().equals(taskId)
+                          && (launch.crew() == null || launch.attempt() != run.attempt)),
           "%s starts while another attempt goes on at %s",
           run,
           other);
@@ -191,7 +207,7 @@ public final class RunCheck implements Observer {
         machine,
         run.story);
     ONE_RESULT.require(
-        !run.adopted || run.story.runs.getLast().equals(run),
+        !run.adopted || run.story.runs.getLast().attempt == run.attempt,
         "%s thaws an attempt of %s that was given up",
         machine,
         run.story);
@@ -236,7 +252,8 @@ public final class RunCheck implements Observer {
 
   /** Whether a process that still lives holds a run of it, frozen or not. */
   public boolean isHeld(TaskStory story) {
-    return story.runs.stream().anyMatch(run -> run.endMicros < 0 && !crashed.contains(run.peer));
+    return Stream.concat(story.runs.stream(), story.members.stream())
+        .anyMatch(run -> run.endMicros < 0 && !crashed.contains(run.peer));
   }
 
   public int adoptions() {
@@ -302,7 +319,9 @@ public final class RunCheck implements Observer {
       return true;
     }
     return !Boolean.TRUE.equals(request.atMostOnce())
-        && (gone(earlier.peer) || (earlier.stopped && earlier.underTaskWait));
+        && earlier
+            .withMembers()
+            .anyMatch(run -> gone(run.peer) || (run.stopped && run.underTaskWait));
   }
 
   @Override
@@ -313,7 +332,7 @@ public final class RunCheck implements Observer {
     run.stopped = killed;
     run.underTaskWait |= taskWaitIsOver(run.peer);
     if (killed && run.underTaskWait) {
-      killedByTaskWait.add(new Attempt(taskId, attempt));
+      killedByTaskWait.add(new Attempt(Crew.taskIdIn(taskId), attempt));
     }
     runsCutShort += gone(run.peer) ? 1 : 0;
     suspensionsCutShort += suspended.remove(run) != null && killed ? 1 : 0;

@@ -8,6 +8,7 @@ import dev.allot.env.PeerId;
 import dev.allot.workload.history.Odometer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the clients and the workers have seen of one task. */
@@ -20,6 +21,10 @@ public final class TaskStory {
   final long timeLimitMs;
 
   final List<Run> runs = new ArrayList<>();
+
+  /** If it is on several machines, the runs on all but the first. */
+  final List<Run> members = new ArrayList<>();
+
   @Nullable String id;
   @Nullable Task outcome;
   int sendsNotRefused;
@@ -153,6 +158,12 @@ public final class TaskStory {
       return waits ? Math.round(unslowed.ranMicrosAt(endMicros)) : ranMicros();
     }
 
+    /** Itself, and the further members of its attempt. */
+    Stream<Run> withMembers() {
+      return Stream.concat(
+          Stream.of(this), story.members.stream().filter(run -> run.attempt == attempt));
+    }
+
     boolean suspended() {
       return progress.paused();
     }
@@ -163,7 +174,9 @@ public final class TaskStory {
     }
 
     long slotMs() {
-      return Math.ceilDiv(limitedMicros() * slots, 1000);
+      return Math.ceilDiv(limitedMicros() * slots, 1000)
+          * withMembers().mapToInt(run -> run.slots).sum()
+          / slots;
     }
 
     @Override

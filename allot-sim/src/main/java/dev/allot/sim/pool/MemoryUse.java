@@ -91,7 +91,7 @@ public final class MemoryUse implements Observer {
   }
 
   private void spawns(Machine machine, Runner.Launch launch, long forMicros) {
-    Use use = runsOn(machine).uses.get(new Attempt(launch.taskId(), launch.attempt()));
+    Use use = runsOn(machine).uses.get(new Attempt(launch.runName(), launch.attempt()));
     requireNonNull(use).holdsFromMicros = now() + forMicros;
   }
 

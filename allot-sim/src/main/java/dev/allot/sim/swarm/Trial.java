@@ -14,6 +14,7 @@ import dev.allot.sim.check.CommitCheck;
 import dev.allot.sim.check.Copies;
 import dev.allot.sim.check.CordonCheck;
 import dev.allot.sim.check.FloodCheck;
+import dev.allot.sim.check.GangCheck;
 import dev.allot.sim.check.GateCheck;
 import dev.allot.sim.check.JobCheck;
 import dev.allot.sim.check.LevelCheck;
@@ -89,6 +90,7 @@ public final class Trial {
   private final RunCheck runs;
   private final JobCheck jobs;
   private final AdoptionCheck adoptions;
+  private final GangCheck gangs;
   private final Losses losses = new Losses();
   private final Faults faults;
   private final AimedFaults aimed;
@@ -140,6 +142,7 @@ public final class Trial {
     runs = new RunCheck(pool, tasks, views, scenario.lanes().caps());
     jobs = new JobCheck(tasks, runs);
     adoptions = new AdoptionCheck(runs);
+    gangs = new GangCheck(runs, views);
     Dice faultDice = new Dice(world.forkRandom());
     FaultTargets targets = new FaultTargets(pool, views, faultDice);
     faults = new Faults(pool, targets, losses, faultDice);
@@ -200,6 +203,7 @@ public final class Trial {
             commits,
             runs,
             adoptions,
+            gangs,
             jobs,
             new UndoCheck(),
             new CordonCheck(),
@@ -264,6 +268,10 @@ public final class Trial {
     ListingReader listings = new ListingReader(pool, tasks);
     listings.begin();
     teams.act();
+    if (seed >= GangTrial.ALONE_FROM_SEED && upgrades == null) {
+      runGangs();
+      return;
+    }
     for (int storm = 0; storm < scenario.storms(); storm++) {
       teams.setWorking(true);
       repeats.joinStorm();
@@ -309,6 +317,8 @@ public final class Trial {
       demandThatOnlyServiceAges(retention);
     } else if (LongRuns.drawnBy(seed)) {
       outliveSilences();
+    } else if (GangTrial.drawnBy(seed) && views.latest().level() >= 7) {
+      runGangs();
     } else if (pool.stableHosts().size() <= Repairs.MOST_PEERS) {
       if (RepairEnding.ABSENCE.drawnBy(seed) && views.latest().level() >= 7) {
         Dice own = new Dice(new SplittableRandom(Long.rotateLeft(seed, 17)));
@@ -362,6 +372,28 @@ public final class Trial {
     operator.resumeIfPaused();
     longRuns.awaitResults();
     demandHealing("long runs have lost their workers");
+  }
+
+  private void runGangs() {
+    Dice own = new Dice(new SplittableRandom(seed * GangTrial.class.getName().hashCode() + 1));
+    GangTrial trial = new GangTrial(pool, scenario, tasks, runs, gangs, teams, own, log);
+    if (own.chance(0.3)) {
+      trial.loseAMemberOfALongOne();
+    } else {
+      trial.keepSending();
+      if (own.chance(0.15)) {
+        log.accept("fault: " + stops.roll());
+      } else {
+        teams.setWorking(own.chance(0.7));
+        if (own.chance(0.5)) {
+          nemesis.strikeAfterMs(own.logBetween(100, 10_000), stops::strike);
+        }
+        weatherAStorm();
+      }
+    }
+    operator.resumeIfPaused();
+    trial.awaitResults();
+    demandHealing("tasks on several machines have met faults");
   }
 
   private void weatherAStorm() {

@@ -279,6 +279,22 @@ enum PlantedBug {
       "uncommittedBytes() < MAX_UNCOMMITTED_BYTES",
       "true",
       Promise.PROGRESS),
+  START_THE_FIRST_MEMBER_ALONE(
+      "shard/claim/Gangs",
+      "roll.started.nextClearBit(1) >= gangOf(claim).size()",
+      "true",
+      Promise.PLACEMENT),
+  CLOSE_A_GANG_AT_ITS_FIRST_OUTCOME(
+      "shard/claim/Gangs",
+      "boolean isOver(Claim claim) {",
+      "boolean isOver(Claim claim) { if (rollOf(claim).ended.containsKey(0)) return true;",
+      Promise.ONE_RESULT),
+  OVERLOOK_A_LOST_MEMBER(
+      "shard/claim/Gangs",
+      ".outcome(claim, missing(claim), atMostOnce)",
+      ".outcome(claim, List.of(), atMostOnce)",
+      Promise.ONE_RESULT),
+
   AGE_THROUGH_A_PAUSE(
       "shard/Ageing",
       "Math.min(loop.nowMs() - tickedAtMs, LONGEST_TICK_MS);",
@@ -300,6 +316,13 @@ enum PlantedBug {
   PlantedBug(Promise breaks, Patch... patches) {
     this.patches = ImmutableList.copyOf(patches);
     this.breaks = breaks;
+  }
+
+  /** The seeds that are searched come after this one. */
+  long seedsFrom() {
+    return patches.stream().anyMatch(patch -> patch.file().endsWith("/Gangs"))
+        ? GangTrial.ALONE_FROM_SEED
+        : 0;
   }
 
   /** False if the seed lacks the ending that would show this bug. */

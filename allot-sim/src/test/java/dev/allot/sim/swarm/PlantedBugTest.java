@@ -39,7 +39,12 @@ class PlantedBugTest {
       long last = 0;
       for (long first = 1; first <= MOST_SEEDS && caughtBy.isEmpty(); first = last + 1) {
         last = Math.min(MOST_SEEDS, first + Math.min(first / 2, MOST_AT_ONCE - 1));
-        caughtBy = LongStream.rangeClosed(first, last).parallel().filter(catches).findFirst();
+        caughtBy =
+            LongStream.rangeClosed(first, last)
+                .map(seed -> bug.seedsFrom() + seed)
+                .parallel()
+                .filter(catches)
+                .findFirst();
       }
       System.out.println(bug + " is caught by " + caughtBy);
       assertThat(caughtBy).as("a seed that catches %s", bug).isPresent();

@@ -39,6 +39,16 @@ class SwarmTest {
   }
 
   @Test
+  @Tag("sweep")
+  void everyPromiseHoldsForTasksOnSeveralMachines() {
+    Swarm.Summary summary =
+        Swarm.run(GangTrial.ALONE_FROM_SEED, GangTrial.ALONE_FROM_SEED + 150, CORES, (_, _) -> {});
+
+    assertThat(summary.failures()).isEmpty();
+    assertThat(summary.tally().adoptions()).isGreaterThan(5);
+  }
+
+  @Test
   void seedsThatOnceFailedPass() {
     assertThat(ONCE_FAILED.parallelStream().map(Trial::run).filter(verdict -> !verdict.passed()))
         .isEmpty();

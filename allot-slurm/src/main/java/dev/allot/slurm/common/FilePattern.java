@@ -58,6 +58,7 @@ public record FilePattern(String text) {
                 case 'J', 'j' -> of.apply("JOB_ID");
                 case 'N' -> variables.getOrDefault("SLURMD_NODENAME", "").replaceFirst("\\..*", "");
                 case 's' -> of.apply("STEP_ID");
+                case 'n' -> of.apply("NODEID");
                 case 't' -> of.apply("PROCID");
                 case 'u' -> of.apply("JOB_USER");
                 case 'x' -> of.apply("JOB_NAME");
@@ -79,7 +80,7 @@ public record FilePattern(String text) {
                 case 'A' -> Long.toString(job.job());
                 case 'a' -> job.indexes().size() == 1 ? job.indexText() : NO_INDEX;
                 case 'J', 'j' -> job.rawId();
-                case 'N' -> job.host().isEmpty() ? "%N" : job.host().replaceFirst("\\..*", "");
+                case 'N' -> job.host().isEmpty() ? "%N" : job.firstHost().replaceFirst("\\..*", "");
                 case 's' -> "batch";
                 case 'u' -> job.user();
                 case 'x' -> job.name();

@@ -53,4 +53,16 @@ public final class HostList {
     Set<String> wanted = Set.copyOf(expand(options.value(name).orElse("")));
     return options.has(name) ? each -> wanted.contains(host.apply(each)) : _ -> true;
   }
+
+  /** One count for each node, as in {@code 3,2(x2)}. */
+  public static String counts(List<Integer> counts) {
+    List<String> runs = new ArrayList<>();
+    for (int from = 0, to = 0; from < counts.size(); from = to) {
+      while (to < counts.size() && counts.get(to).equals(counts.get(from))) {
+        to++;
+      }
+      runs.add(counts.get(from) + (to - from > 1 ? "(x" + (to - from) + ")" : ""));
+    }
+    return String.join(",", runs);
+  }
 }

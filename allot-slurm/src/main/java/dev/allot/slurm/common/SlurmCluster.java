@@ -112,11 +112,12 @@ public final class SlurmCluster {
     List<String> lanes = options.list("account").stream().map(name -> laneOf(name, all)).toList();
     boolean anyone = options.lastOf("me", "user").isEmpty();
     List<String> users = users(options, caller);
+    Predicate<String> onNode = HostList.filter(options, "nodelist", host -> host);
     return options
         .filter("name", SlurmJob::name)
         .and(job -> anyone || (job.isFromSlurm() && users.contains(job.user())))
         .and(options.filter("partition", SlurmJob::partition))
-        .and(HostList.filter(options, "nodelist", SlurmJob::host))
+        .and(job -> !options.has("nodelist") || job.hosts().stream().anyMatch(onNode))
         .and(job -> anyAccount || lanes.contains(job.lane()));
   }
 }

@@ -100,6 +100,19 @@ public record SlurmJob(
         result == null ? null : End.of(result, state));
   }
 
+  public List<String> hosts() {
+    return SlurmOptions.split(host);
+  }
+
+  /** The one that runs its script, or empty. */
+  public String firstHost() {
+    return host.replaceFirst(",.*", "");
+  }
+
+  public long nodes() {
+    return Math.max(number(SlurmTag.NODES, 1), hosts().size());
+  }
+
   public boolean awaitsItsNode() {
     return reason.equals(reasonOf(Explanation.Cause.SUSPENDED));
   }
@@ -293,7 +306,8 @@ public record SlurmJob(
         + ","
         + gres
         + (memory().equals("0") ? "" : "mem=" + memory() + ",")
-        + "node=1";
+        + "node="
+        + nodes();
   }
 
   public Optional<Long> limitSeconds() {

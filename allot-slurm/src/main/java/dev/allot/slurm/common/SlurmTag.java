@@ -8,6 +8,8 @@ public enum SlurmTag {
   USER,
   PARTITION,
   CPUS,
+  /** Only a job on several has it. */
+  NODES,
   TASKS,
   MEMORY_MB,
   MINUTES,

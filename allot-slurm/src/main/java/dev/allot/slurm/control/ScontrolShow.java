@@ -2,6 +2,7 @@ package dev.allot.slurm.control;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.allot.api.TaskRequest;
 import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
@@ -92,9 +93,9 @@ final class ScontrolShow {
             .formatted(date(job.startedAtMs()), date(job.endsAtMs())),
         "Partition=" + job.partition(),
         "NodeList=" + job.host(),
-        "BatchHost=" + job.host(),
-        "NumNodes=1 NumCPUs=%d NumTasks=%d CPUs/Task=%d"
-            .formatted(job.cpus(), tasks, Math.max(1, job.cpus() / tasks)),
+        "BatchHost=" + job.firstHost(),
+        "NumNodes=%d NumCPUs=%d NumTasks=%d CPUs/Task=%d"
+            .formatted(job.nodes(), job.cpus(), tasks, Math.max(1, job.cpus() / tasks)),
         "TRES=" + job.resources(),
         "Features=" + job.tag(SlurmTag.FEATURES, "(null)"),
         "Command=" + job.tag(SlurmTag.COMMAND, "(null)"),
@@ -145,7 +146,7 @@ final class ScontrolShow {
             print(
                 "PartitionName=" + partition,
                 "Default=" + (nodes.getFirst().inDefaultPartition() ? "YES" : "NO"),
-                "MaxNodes=1 MaxTime=UNLIMITED",
+                "MaxNodes=" + TaskRequest.MOST_MACHINES + " MaxTime=UNLIMITED",
                 "Nodes=" + nodes.stream().map(SlurmNode::host).distinct().collect(joining(",")),
                 "State=UP TotalCPUs=%d TotalNodes=%d"
                     .formatted(

@@ -222,9 +222,9 @@ public final class Sacct implements SlurmProgram {
         .add("AllocCPUS", 10, AccountingLine::cpus)
         .add("NCPUS", 10, AccountingLine::cpus)
         .add("ReqCPUS", 8, AccountingLine::cpus)
-        .add("NNodes", 8, _ -> 1)
-        .add("AllocNodes", 10, _ -> 1)
-        .add("ReqNodes", 8, _ -> 1)
+        .add("NNodes", 8, ofBoth(SlurmJob::nodes))
+        .add("AllocNodes", 10, ofBoth(SlurmJob::nodes))
+        .add("ReqNodes", 8, ofBoth(SlurmJob::nodes))
         .add(
             "NTasks",
             8,

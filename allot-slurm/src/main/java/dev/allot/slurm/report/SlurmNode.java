@@ -61,16 +61,20 @@ public record SlurmNode(String partition, Peers.Peer peer, double load) {
         .allTasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)))
         .filter(task -> task.job() != null && task.peers() != null && task.result() == null)
         .forEach(
-            task ->
-                seen.merge(
-                    requireNonNull(task.peers()).getLast(),
-                    SlurmJob.of(task, 0, requireNonNullElse(task.tags(), Map.of())).cpus()
-                        * requireNonNullElse(task.speed(), 1.0),
-                    Double::sum));
+            task -> {
+              SlurmJob job = SlurmJob.of(task, 0, requireNonNullElse(task.tags(), Map.of()));
+              double each = job.cpus() * requireNonNullElse(task.speed(), 1.0) / job.nodes();
+              (job.nodes() > 1 ? job.hosts() : List.of(requireNonNull(task.peers()).getLast()))
+                  .forEach(place -> seen.merge(place, each, Double::sum));
+            });
     double placed = seen.values().stream().mapToDouble(slots -> slots).sum();
     double ofFree = Math.clamp((inUse - placed) / Math.max(1, status.slots() - placed), 0, 1);
     return peer -> {
-      double own = Math.min(1, seen.getOrDefault(peer.id(), 0.0) / Math.max(1, peer.slots()));
+      double own =
+          Math.min(
+              1,
+              (seen.getOrDefault(peer.id(), 0.0) + seen.getOrDefault(peer.host(), 0.0))
+                  / Math.max(1, peer.slots()));
       return own + (1 - own) * ofFree;
     };
   }

@@ -143,7 +143,7 @@ public final class Squeue implements SlurmProgram {
         .add("N nodelist", "NODELIST", SlurmJob::host)
         .add("B batchhost", "EXEC_HOST", job -> job.host().isEmpty() ? "n/a" : job.host())
         .add("Y schednodes", "SCHEDNODES", _ -> NULL)
-        .add("D numnodes", "NODES", _ -> 1)
+        .add("D numnodes", "NODES", SlurmJob::nodes)
         .add("C numcpus", "CPUS", SlurmJob::cpus)
         .add("c mincpus", "MIN_CPUS", SlurmJob::cpus)
         .add("numtasks", "TASKS", job -> job.number(SlurmTag.TASKS, 1))

@@ -18,7 +18,7 @@ final class ExportOption {
   /** These describe the caller's own process, or the job in which it runs. */
   private static final Pattern NOT_PASSED =
       Pattern.compile(
-          "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|ITEM|LANE|ATTEMPT|KILL_NOTE_FD|SLOTS|DEVICES_.*|SLURM_.*)");
+          "_|SHLVL|PWD|OLDPWD|HOSTNAME|ALLOT_(TASK_.*|JOB_ID|HOSTS|ITEM|LANE|ATTEMPT|KILL_NOTE_FD|SLOTS|DEVICES_.*|SLURM_.*)");
 
   /** These go only if they are named. An index always does, as it hands a stage its item. */
   private static final Pattern OF_OUTER_JOB =

@@ -14,6 +14,7 @@ import dev.allot.slurm.common.SlurmOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,15 @@ public final class JobShell {
   /** Defines the function {@code allot_srun}. */
   public static String srun() throws IOException {
     return resource("runnable.sh") + resource("srun.sh");
+  }
+
+  /** By name, all of Slurm's commands that a task has which sbatch has not sent. */
+  public static Map<String, String> commandsOfATask() throws IOException {
+    return Map.of(
+        "srun",
+        "#!/bin/bash\n" + srun() + "allot_srun \"$@\"\n",
+        "scontrol",
+        "#!/bin/bash\n" + resource("hostnames.sh"));
   }
 
   /** Opens a script's files. One that is its alone is fenced against its earlier attempts. */

@@ -3,6 +3,8 @@ package dev.allot.slurm.submit;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Peers;
+import dev.allot.api.TaskRequest;
+import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
 import java.util.Locale;
@@ -13,14 +15,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
- * What a job or a step asks of its machine.
+ * What a job or a step asks of each of its machines.
  *
+ * @param tasks those on all of them together
  * @param memoryMb 0 for the pool's default
  * @param models the types in {@code gpu:TYPE:N}, which are labels
  */
 record JobSize(
+    int machines,
     int tasks,
     int cpus,
     int memoryMb,
@@ -28,24 +33,62 @@ record JobSize(
     Map<String, Integer> devices,
     Set<String> models) {
   private static final String GPU = "gpu";
+  private static final Pattern NODES = Pattern.compile("0*([1-9]\\d{0,5})(?:-(\\d{1,6}))?");
   private static final Pattern MEMORY =
       Pattern.compile("(?i)(\\d{1,12}(?:\\.\\d{1,6})?)(?:([kmgt])(?:i?b)?)?");
   private static final Pattern GRES =
       Pattern.compile("(?:gres[:/])?(\\w+)(?::(?![\\d.]+$)([^:]+))?(?::(\\d{1,4}))?");
 
   static JobSize of(SlurmOptions options) {
-    String nodes = options.value("nodes").orElse("1");
-    if (!nodes.matches("0*1(-\\d+)?")) {
-      throw nodes.matches("[1-9]\\d*(-\\d+)?")
-          ? SlurmError.unsupported("--nodes=" + nodes, "a job runs on one machine")
-          : SlurmError.invalid("nodes", nodes);
+    return of(options, leastMachines(options));
+  }
+
+  /** Without {@code --nodes}, as many as it names, or as its tasks need. */
+  private static int leastMachines(SlurmOptions options) {
+    int named = HostList.expand(options.value("nodelist").orElse("")).size();
+    int least = options.has("nodes") ? nodes(options, 1) : Math.max(1, named);
+    Optional<Integer> tasks = options.count("ntasks");
+    int needed =
+        Math.ceilDiv(tasks.orElse(1), options.count("ntasks-per-node").orElse(Integer.MAX_VALUE));
+    int machines = Math.min(Math.max(least, needed), tasks.orElse(Integer.MAX_VALUE));
+    if (options.has("nodes") && needed > nodes(options, 2)) {
+      throw new SlurmError(
+          "Requested node configuration is not available: --ntasks is above --nodes times --ntasks-per-node");
     }
+    if (machines > TaskRequest.MOST_MACHINES) {
+      throw SlurmError.unsupported(
+          "a job on " + machines + " nodes", "it may have " + TaskRequest.MOST_MACHINES);
+    }
+    return machines;
+  }
+
+  /** Its tasks may spread over so many, if fewer are too small. */
+  static int mostMachines(SlurmOptions options) {
+    int most =
+        options.has("nodes") ? nodes(options, 2) : options.has("nodelist") ? 1 : Integer.MAX_VALUE;
+    return Math.min(Math.min(most, options.count("ntasks").orElse(1)), TaskRequest.MOST_MACHINES);
+  }
+
+  /** The first or the second end of its range. */
+  private static int nodes(SlurmOptions options, int end) {
+    String text = options.value("nodes").orElseThrow();
+    Matcher range = NODES.matcher(text);
+    if (!range.matches()) {
+      throw SlurmError.invalid("nodes", text);
+    }
+    return Math.max(
+        Integer.parseInt(range.group(1)),
+        Integer.parseInt(requireNonNullElse(range.group(end), "1")));
+  }
+
+  static JobSize of(SlurmOptions options, int machines) {
     Map<String, Integer> devices = new TreeMap<>();
     Set<String> models = new TreeSet<>();
-    Optional<Integer> asked = options.count("ntasks").or(() -> options.count("ntasks-per-node"));
-    if (asked.orElse(1) > options.count("ntasks-per-node").orElse(Integer.MAX_VALUE)) {
-      throw SlurmError.unsupported("--ntasks above --ntasks-per-node", "a job runs on one machine");
-    }
+    Optional<Integer> asked =
+        options
+            .count("ntasks")
+            .map(all -> Math.ceilDiv(all, machines))
+            .or(() -> options.count("ntasks-per-node"));
     options
         .value("gres")
         .filter(list -> !list.equalsIgnoreCase("none"))
@@ -55,7 +98,13 @@ record JobSize(
         .ifPresent(
             gpus -> {
               int each = gres(gpus.name(), GPU + ":", gpus.value(), models).getOrDefault(GPU, 0);
-              devices.put(GPU, each * (gpus.name().equals("gpus-per-task") ? asked.orElse(1) : 1));
+              devices.put(
+                  GPU,
+                  switch (gpus.name()) {
+                    case "gpus-per-task" -> each * asked.orElse(1);
+                    case "gpus" -> Math.ceilDiv(each, machines);
+                    default -> each;
+                  });
             });
     options
         .count("ntasks-per-gpu")
@@ -86,7 +135,8 @@ record JobSize(
                 };
     boolean allMemory = memory != null && megabytes(memory) == 0;
     return new JobSize(
-        tasks,
+        machines,
+        options.count("ntasks").orElse(bounded((long) tasks * machines, 1)),
         bounded(cpus, 1),
         bounded(memoryMb, 0),
         allMemory || options.has("exclusive"),
@@ -126,6 +176,15 @@ record JobSize(
     int power =
         "KMGT".indexOf(requireNonNullElse(parts.group(2), "M").toUpperCase(Locale.ROOT)) - 1;
     return (int) Math.ceil(Math.scalb(Double.parseDouble(parts.group(1)), 10 * power));
+  }
+
+  /** Those of the machine with this place. The first ones have what is left over. */
+  int tasksOn(int place) {
+    return tasks / machines + (place < tasks % machines ? 1 : 0);
+  }
+
+  String tasksPerNode() {
+    return HostList.counts(IntStream.range(0, machines).mapToObj(this::tasksOn).toList());
   }
 
   int gpus() {

@@ -27,7 +27,7 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
 
   /** The caller's own would name another job's, or another machine's. */
   private static final String OF_THE_JOB =
-      "TMPDIR|CUDA_VISIBLE_DEVICES|ALLOT_(FENCE|SCRATCH|IMAGE)";
+      "TMPDIR|CUDA_VISIBLE_DEVICES|ALLOT_(FENCE|SCRATCH|IMAGE)|SLURM_(NNODES|NODELIST|TASKS_PER_NODE)";
 
   /** Has the shell code, which as an argument would push the user's words out of the audit log. */
   private static final String CODE_VARIABLE = "ALLOT_SLURM_ENTRY";

@@ -35,7 +35,8 @@ record NodeChoice(
                 .filter(list -> !list.isBlank())
                 .orElse(SlurmCluster.DEFAULT_PARTITION));
     boolean anyPeer =
-        size.cpus() == 1
+        size.machines() == 1
+            && size.cpus() == 1
             && size.devices().isEmpty()
             && size.memoryMb() <= SURE_MEMORY_MB
             && options.lastOf("constraint", "nodelist", "exclude").isEmpty();
@@ -76,13 +77,19 @@ record NodeChoice(
                 choices.stream()
                     .filter(
                         each ->
-                            some.stream().anyMatch(peer -> each.allows(peer) && size.fits(peer))))
+                            some.stream()
+                                    .filter(peer -> each.allows(peer) && size.fits(peer))
+                                    .count()
+                                >= size.machines()))
         .findFirst()
         .map(choice -> choice.among(peers, size))
         .orElseThrow(
             () ->
                 SlurmSubmission.failed(
-                    "Requested node configuration is not available: no peer has "
+                    "Requested node configuration is not available: "
+                        + (size.machines() == 1
+                            ? "no peer has "
+                            : "fewer than " + size.machines() + " peers have ")
                         + choices.getFirst().describe(size)));
   }
 
@@ -130,14 +137,9 @@ record NodeChoice(
         .toList();
   }
 
-  /** Slurm gives a job all the nodes that it lists, unless it asks for fewer. */
   private static Set<String> namedHosts(SlurmOptions options, Set<String> known) {
     Set<String> named = new TreeSet<>(HostList.expand(options.value("nodelist").orElse("")));
-    if (named.size() > 1 && !options.has("nodes")) {
-      throw SlurmError.unsupported(
-          "--nodelist of several nodes",
-          "a job runs on one machine; add --nodes=1 for any one of them");
-    }
+
     for (String host : named) {
       if (!known.contains(host)) {
         throw SlurmSubmission.failed(

@@ -6,6 +6,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.client.AllotClient;
 import dev.allot.client.RemoteCommand;
+import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmJob;
@@ -16,6 +17,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -88,8 +90,10 @@ public final class Salloc implements SlurmProgram {
             });
     List.of(JOB_VARIABLE, "SLURM_JOB_ID", "SLURM_JOBID").forEach(n -> variables.put(n, job.id()));
     List.of("SLURM_NODELIST", "SLURM_JOB_NODELIST").forEach(n -> variables.put(n, job.host()));
-    List.of("SLURM_NNODES", "SLURM_JOB_NUM_NODES").forEach(n -> variables.put(n, "1"));
-    variables.put("SLURM_JOB_CPUS_PER_NODE", Long.toString(job.cpus()));
+    List.of("SLURM_NNODES", "SLURM_JOB_NUM_NODES").forEach(n -> variables.put(n, "" + job.nodes()));
+    variables.put(
+        "SLURM_JOB_CPUS_PER_NODE",
+        HostList.counts(Collections.nCopies((int) job.nodes(), (int) (job.cpus() / job.nodes()))));
   }
 
   private void tell(SlurmOptions options, String news) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.ArrayIndexes;
+import dev.allot.api.Peers;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.slurm.common.ElementIds;
@@ -32,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Turns the options of sbatch or srun into a job of the pool. */
 final class SlurmSubmission {
@@ -51,7 +53,7 @@ final class SlurmSubmission {
   private final SlurmCaller caller;
   private final Consumer<String> warn;
   private final String name;
-  private final JobSize size;
+  private JobSize size;
   private final long minutes;
   private boolean narrowed;
   private final Map<String, String> variables;
@@ -89,7 +91,7 @@ final class SlurmSubmission {
   Supplier<List<TaskRequest>> tasks(String code, List<String> arguments, byte[] input)
       throws IOException {
     String lane = account();
-    NodeChoice nodes = NodeChoice.of(options, size, caller.client());
+    NodeChoice nodes = chooseNodes();
     String folder = caller.folder().resolve(options.value("chdir").orElse("")).toString();
     boolean requeues =
         options
@@ -112,6 +114,7 @@ final class SlurmSubmission {
             .cwd(folder)
             .env(variables)
             .tags(tags)
+            .machines(size.machines() == 1 ? null : size.machines())
             .slots(size.cpus())
             .memoryMb(size.memoryMb() == 0 ? null : size.memoryMb())
             .exclusive(size.exclusive())
@@ -146,6 +149,20 @@ final class SlurmSubmission {
           .map(each -> List.of(template(each, ids, task.job(job).key(job))))
           .orElseGet(() -> List.of(task.job(job).key(job).jobSize(1).build()));
     };
+  }
+
+  /** Tasks that no machine can hold spread over as few as can. */
+  private NodeChoice chooseNodes() {
+    if (size.machines() < JobSize.mostMachines(options) && size.cpus() > 1) {
+      List<Peers.Peer> peers = caller.client().peers().withGone();
+      size =
+          IntStream.rangeClosed(size.machines(), JobSize.mostMachines(options))
+              .mapToObj(machines -> JobSize.of(options, machines))
+              .filter(each -> peers.stream().filter(each::fits).count() >= each.machines())
+              .findFirst()
+              .orElse(size);
+    }
+    return NodeChoice.of(options, size, caller.client());
   }
 
   SlurmSender sender(String command) {
@@ -187,11 +204,16 @@ final class SlurmSubmission {
     variables.put("SLURM_SUBMIT_DIR", caller.folder().toString());
     variables.put(
         "SLURM_SUBMIT_HOST", Files.readString(Path.of("/proc/sys/kernel/hostname")).strip());
-    variables.put("SLURM_TASKS_PER_NODE", Integer.toString(size.tasks()));
+    boolean countsTasks = options.lastOf("ntasks", "ntasks-per-node", "ntasks-per-gpu").isPresent();
+    variables.put("SLURM_TASKS_PER_NODE", size.tasksPerNode());
+    if (size.machines() > 1 && size.exclusive() && !countsTasks && !options.has("cpus-per-task")) {
+      // It has one for each slot, which only its peer knows.
+      variables.remove("SLURM_TASKS_PER_NODE");
+    }
     if (!size.exclusive()) {
       variables.put("SLURM_CPUS_ON_NODE", Integer.toString(size.cpus()));
     }
-    if (options.lastOf("ntasks", "ntasks-per-node", "ntasks-per-gpu").isPresent()) {
+    if (countsTasks) {
       variables.put("SLURM_NTASKS", Integer.toString(size.tasks()));
       variables.put("SLURM_NPROCS", Integer.toString(size.tasks()));
     }
@@ -240,7 +262,10 @@ final class SlurmSubmission {
     tag(SlurmTag.USER, caller.user());
     tag(SlurmTag.FOLDER, folder);
     tag(SlurmTag.PARTITION, nodes.partition());
-    tag(SlurmTag.CPUS, size.cpus());
+    tag(SlurmTag.CPUS, (long) size.machines() * size.cpus());
+    if (size.machines() > 1) {
+      tag(SlurmTag.NODES, size.machines());
+    }
     tag(SlurmTag.TASKS, size.tasks());
     tag(SlurmTag.MEMORY_MB, size.memoryMb());
     tag(SlurmTag.MINUTES, minutes);

@@ -6,12 +6,15 @@ import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.Step;
 import dev.allot.slurm.common.FilePattern;
+import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmTimes;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,11 +30,31 @@ public final class StepPlan {
   private static final String VISIBLE = "CUDA_VISIBLE_DEVICES";
   private static final int MOST_RANKS = 1024;
 
-  /** It takes this many of all, unless it overlaps other steps. */
-  public record Needs(int cpus, int allCpus, int gpus, int allGpus, boolean overlaps) {}
+  /**
+   * It takes this many of all on each of its machines, unless it overlaps other steps.
+   *
+   * @param allowed the job's machines that it may have, of which it must have the {@code required}
+   *     first ones
+   */
+  public record Needs(
+      int machines,
+      List<Integer> allowed,
+      int required,
+      int cpus,
+      List<Integer> allCpus,
+      int gpus,
+      int allGpus,
+      boolean overlaps) {}
+
+  /**
+   * One of the job's machines, and the step's GPUs there, by their places among the visible ones.
+   */
+  public record Place(int machine, List<Integer> gpus) {}
 
   /** A stream with no file goes to srun's own, but errors follow the output to its file. */
   public record Rank(
+      int machine,
+      String host,
       List<String> command,
       Map<String, String> variables,
       String label,
@@ -42,7 +65,10 @@ public final class StepPlan {
   private final Map<String, String> variables;
   private final String folder;
   private final JobSize size;
-  private final int allCpus;
+  private final List<String> hosts;
+  private final List<Integer> allCpus;
+  private final List<Integer> allowed = new ArrayList<>();
+  private final int required;
   private final long seconds;
   private final List<String> visible;
   private final Optional<FilePattern> stdout;
@@ -55,7 +81,8 @@ public final class StepPlan {
       Map<String, String> variables,
       String folder,
       String settings,
-      int allCpus,
+      List<String> hosts,
+      List<Integer> allCpus,
       IntSupplier numbers)
       throws IOException {
     this.options = options;
@@ -63,6 +90,8 @@ public final class StepPlan {
     this.folder = folder;
     this.allCpus = allCpus;
     size = JobSize.of(options);
+    this.hosts = hosts.isEmpty() ? List.of(variables.getOrDefault("SLURMD_NODENAME", "")) : hosts;
+    required = allowMachines();
     if (size.tasks() > MOST_RANKS) {
       throw new SlurmError("Unable to create step: it may have at most " + MOST_RANKS + " ranks");
     }
@@ -81,6 +110,36 @@ public final class StepPlan {
     number = numbers.getAsInt();
   }
 
+  /** Answers how many of them the step must have. Peers on one host have the same name. */
+  private int allowMachines() {
+    boolean chooses = hosts.size() > 1;
+    for (String name : HostList.expand(chooses ? options.value("nodelist").orElse("") : "")) {
+      allowed.add(
+          IntStream.range(0, hosts.size())
+              .filter(machine -> hosts.get(machine).equals(name) && !allowed.contains(machine))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new SlurmError(
+                          "Unable to create step: " + name + " is not among the job's nodes")));
+    }
+    int named = allowed.size();
+    List<String> excluded = HostList.expand(chooses ? options.value("exclude").orElse("") : "");
+    for (int machine = 0; machine < hosts.size() && named < size.machines(); machine++) {
+      if (!allowed.contains(machine) && !excluded.contains(hosts.get(machine))) {
+        allowed.add(machine);
+      }
+    }
+    if (allowed.size() < size.machines() || (onOwnTerminal() && allowed.getFirst() != 0)) {
+      throw new SlurmError(
+          "Unable to create step: "
+              + (onOwnTerminal()
+                  ? "only the job's first node has a terminal"
+                  : "Requested node configuration is not available"));
+    }
+    return named > size.machines() ? 0 : named;
+  }
+
   /** Whether a task with these variables was sent by Slurm's commands. */
   public static boolean isJob(Map<String, String> variables) {
     return variables.containsKey("SLURM_JOB_PARTITION");
@@ -95,7 +154,15 @@ public final class StepPlan {
     // A step inside a step would wait for its own parent.
     boolean overlaps = options.has("overlap") || variables.containsKey("SLURM_STEP_ID");
     int gpus = Math.min(size.gpus(), visible.size());
-    return new Needs(Math.min(size.cpus(), allCpus), allCpus, gpus, visible.size(), overlaps);
+    return new Needs(
+        size.machines(),
+        allowed,
+        required,
+        Math.min(size.cpus(), Collections.max(allCpus)),
+        allCpus,
+        gpus,
+        visible.size(),
+        overlaps);
   }
 
   /** Such a step has only its first rank, which takes srun's place, and waits for no turn. */
@@ -128,37 +195,60 @@ public final class StepPlan {
         .toList();
   }
 
-  public String exitNotice(int rank, int code) {
-    return "srun: error: %s: task %d: Exited with exit code %d"
-        .formatted(variables.get("SLURMD_NODENAME"), rank, code);
-  }
-
   public Step begunAt(long nowMs) {
     String program = options.operands().getFirst().replaceFirst("(?s).*/", "");
     String name = options.typed().value("job-name").orElse(program);
     String cut = name.substring(0, Math.min(name.length(), Step.LONGEST_NAME));
     String text = new String(cut.getBytes(ISO_8859_1), UTF_8);
-    return new Step(number, text, size.tasks(), needs().cpus(), nowMs, null, null, null);
+    return new Step(
+        number, text, size.tasks(), size.machines() * needs().cpus(), nowMs, null, null, null);
   }
 
-  /** {@code gpus} are the step's, by their places among the visible ones. */
-  public List<Rank> ranks(List<Integer> gpus) {
-    List<String> own = gpus.stream().map(visible::get).toList();
-    return IntStream.range(0, size.tasks()).mapToObj(rank -> rank(rank, own)).toList();
+  /** Each place gets a block of them. */
+  public List<Rank> ranks(List<Place> places) {
+    String names = places.stream().map(place -> hosts.get(place.machine())).collect(joining(","));
+    List<Rank> ranks = new ArrayList<>();
+    for (int node = 0; node < places.size(); node++) {
+      Map<String, String> ofNode = variablesOn(places.get(node).machine(), node, ranks.size());
+      ofNode.put("SLURM_STEP_NODELIST", names);
+      for (int local = 0; local < size.tasksOn(node); local++) {
+        ranks.add(rank(ranks.size(), local, places.get(node), ofNode));
+      }
+    }
+    return ranks;
   }
 
-  private Rank rank(int rank, List<String> gpus) {
+  private Map<String, String> variablesOn(int machine, int node, int firstRank) {
     Map<String, String> own = new TreeMap<>(variables);
     String ranks = Integer.toString(size.tasks());
     List.of("SLURM_STEP_ID", "SLURM_STEPID").forEach(name -> own.put(name, "" + number));
-    List.of("SLURM_PROCID", "SLURM_LOCALID").forEach(name -> own.put(name, "" + rank));
-    List.of("SLURM_STEP_NUM_TASKS", "SLURM_STEP_TASKS_PER_NODE").forEach(n -> own.put(n, ranks));
+    own.put("SLURM_STEP_NUM_TASKS", ranks);
+    own.put("SLURM_STEP_TASKS_PER_NODE", size.tasksPerNode());
+    own.put("SLURM_STEP_NUM_NODES", "" + size.machines());
+    own.put("SLURM_NODEID", "" + node);
+    own.putIfAbsent("SLURM_NNODES", "" + hosts.size());
     if (!options.has("preserve-env") && !onOwnTerminal()) {
       List.of("SLURM_NTASKS", "SLURM_NPROCS").forEach(name -> own.put(name, ranks));
+      own.put("SLURM_NNODES", "" + size.machines());
     }
     own.put(
         "SLURM_GTIDS",
-        IntStream.range(0, size.tasks()).mapToObj(Integer::toString).collect(joining(",")));
+        IntStream.range(firstRank, firstRank + size.tasksOn(node))
+            .mapToObj(Integer::toString)
+            .collect(joining(",")));
+    if (machine > 0) {
+      own.put("SLURMD_NODENAME", hosts.get(machine));
+      own.replace("HOSTNAME", hosts.get(machine));
+      own.put("SLURM_CPUS_ON_NODE", "" + allCpus.get(machine));
+    }
+    return own;
+  }
+
+  private Rank rank(int rank, int local, Place place, Map<String, String> ofNode) {
+    Map<String, String> own = new TreeMap<>(ofNode);
+    List<String> gpus = place.gpus().stream().map(visible::get).toList();
+    own.put("SLURM_PROCID", "" + rank);
+    own.put("SLURM_LOCALID", "" + local);
     if (barsMpi()) {
       // These make MPICH and Open MPI fail to start, in a program that loads one of them late.
       own.put("PMI_FD", "999999");
@@ -166,11 +256,18 @@ public final class StepPlan {
           .forEach(name -> own.put(name, "use-mpirun-alone-or-give-srun--mpi=none"));
     }
     if (!onOwnTerminal() && (size.gpus() > 0 || asksForNoGpus())) {
-      own.put(VISIBLE, String.join(",", gpusOf(rank, gpus)));
+      own.put(VISIBLE, String.join(",", gpusOf(local, gpus)));
     }
     int width = Integer.toString(size.tasks() - 1).length();
     String label = options.has("label") ? ("%" + width + "d: ").formatted(rank) : "";
-    return new Rank(command, own, label, path(stdout, own), path(stderr, own));
+    return new Rank(
+        place.machine(),
+        hosts.get(place.machine()),
+        command,
+        own,
+        label,
+        path(stdout, own),
+        path(stderr, own));
   }
 
   private @Nullable String path(Optional<FilePattern> file, Map<String, String> ofRank) {
@@ -188,7 +285,7 @@ public final class StepPlan {
 
   private List<String> gpusOf(int rank, List<String> gpus) {
     if (options.has("gpus-per-task")) {
-      long each = size.gpus() / size.tasks();
+      long each = size.gpus() / size.tasksOn(0);
       return gpus.stream().skip(rank * each).limit(each).toList();
     }
     return options

@@ -2,6 +2,7 @@ package dev.allot.slurm.submit;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
@@ -10,6 +11,7 @@ import dev.allot.slurm.common.SlurmSyntax;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,9 +23,12 @@ public final class StepPlanner implements SlurmProgram {
   /** If it is set, the options are complete, and no variable stands for one. */
   public static final String NO_OPTIONS_VARIABLE = "ALLOT_SLURM_AS_TYPED";
 
+  /** The slots on each machine of a job that has several. */
+  public static final String SLOTS_VARIABLE = "ALLOT_SLURM_SLOTS";
+
   /** A rank gets these of the job's variables, even if the script has removed them. */
   private static final String OF_THE_JOB =
-      "SLURM_(JOB_.*|SUBMIT_.*|CLUSTER_NAME|[CG]PUS_ON_NODE|TASKS_PER_NODE)|ALLOT_SLURM_SRUN";
+      "SLURM_(JOB_.*|SUBMIT_.*|CLUSTER_NAME|[CG]PUS_ON_NODE|TASKS_PER_NODE|NODELIST)|ALLOT_SLURM_(SRUN|SLOTS)";
 
   private final SlurmCaller caller;
   private final Map<String, String> variables;
@@ -63,7 +68,11 @@ public final class StepPlanner implements SlurmProgram {
             + CallersLimits.inShell(options, limits);
     String folder = absolute(variables.getOrDefault("PWD", "/"), options.value("chdir").orElse(""));
     setVariables(options, variables.getOrDefault("SLURM_JOB_ID", ""));
-    plan = new StepPlan(options, variables, folder, settings, cpus(), numbers);
+    if (cpus().size() > 1) {
+      // Only the first machine has made it so far.
+      settings += "[[ -d ${TMPDIR:-/} ]] || command -p mkdir -p \"$TMPDIR\"\n";
+    }
+    plan = new StepPlan(options, variables, folder, settings, hosts(), cpus(), numbers);
     return 0;
   }
 
@@ -71,7 +80,21 @@ public final class StepPlanner implements SlurmProgram {
     return path.isEmpty() ? folder : path.startsWith("/") ? path : folder + "/" + path;
   }
 
-  SlurmOptions withinJob(SlurmOptions given) {
+  SlurmOptions withinJob(SlurmOptions asked) {
+    // A step has all the job's machines, unless it names some.
+    SlurmOptions given =
+        asked.has("nodelist") || asked.has("exclude")
+            ? asked.only(each -> !each.name().equals("nodes") || each.source().startsWith("--"))
+            : asked;
+    if (!given.has("nodes") && !given.has("nodelist")) {
+      List<String> excluded = HostList.expand(given.value("exclude").orElse(""));
+      long left =
+          excluded.isEmpty()
+              ? cpus().size()
+              : Math.max(1, hosts().stream().filter(host -> !excluded.contains(host)).count());
+      given =
+          given.over(List.of(new SlurmOptions.Setting("nodes", "" + left, "SLURM_JOB_NUM_NODES")));
+    }
     String job = variables.getOrDefault("SLURM_JOB_ID", "");
     if (!given.value("jobid").orElse(job).equals(job)) {
       throw new SlurmError("from inside a job, a step cannot start in another; use `allot exec`");
@@ -82,13 +105,18 @@ public final class StepPlanner implements SlurmProgram {
             option -> {
               throw SlurmError.unsupported(option.source() + " for a step", "give it to sbatch");
             });
-    boolean moreRanks = JobSize.of(given).tasks() > ofJob("SLURM_TASKS_PER_NODE");
+    boolean moreRanks = JobSize.of(given).tasksOn(0) > ofJob("SLURM_TASKS_PER_NODE");
     SlurmOptions own = given.only(each -> !each.source().equals("SLURM_CPUS_PER_TASK"));
     // More ranks may share the CPUs that the job asked for as one task.
     SlurmOptions options = moreRanks ? own : given;
     JobSize size = JobSize.of(options);
     boolean asksMore = moreRanks || own.has("cpus-per-task");
-    if (asksMore && size.cpus() > cpus()) {
+    if (size.machines() > cpus().size()) {
+      throw new SlurmError(
+          "Unable to create step: it asks for %d nodes, and the job has %d"
+              .formatted(size.machines(), cpus().size()));
+    }
+    if (asksMore && size.cpus() > Collections.max(cpus())) {
       throw new SlurmError("Unable to create step: More processors requested than permitted");
     }
     if (size.gpus() > ofJob("SLURM_GPUS_ON_NODE")) {
@@ -97,12 +125,34 @@ public final class StepPlanner implements SlurmProgram {
     return options;
   }
 
-  private int cpus() {
-    return ofJob(ofJob.containsKey("SLURM_CPUS_ON_NODE") ? "SLURM_CPUS_ON_NODE" : "ALLOT_SLOTS");
+  /** Those of each machine. */
+  private List<Integer> cpus() {
+    List<String> slots =
+        SlurmOptions.split(
+            ofJob.getOrDefault(SLOTS_VARIABLE, ofJob.getOrDefault("ALLOT_SLOTS", "0")));
+    return slots.stream()
+        .map(
+            each ->
+                ofJob.containsKey("SLURM_CPUS_ON_NODE")
+                    ? ofJob("SLURM_CPUS_ON_NODE")
+                    : numberIn(each))
+        .toList();
+  }
+
+  /** Empty if the job has one machine. */
+  private List<String> hosts() {
+    return ofJob.containsKey(SLOTS_VARIABLE)
+        ? SlurmOptions.split(ofJob.getOrDefault("ALLOT_HOSTS", ""))
+        : List.of();
   }
 
   private int ofJob(String variable) {
-    String text = ofJob.getOrDefault(variable, "");
+    return numberIn(ofJob.getOrDefault(variable, ""));
+  }
+
+  /** Of a list of counts, the first. */
+  private static int numberIn(String counts) {
+    String text = counts.replaceFirst("[(,].*", "");
     return text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
   }
 
@@ -125,13 +175,16 @@ public final class StepPlanner implements SlurmProgram {
           }
         });
     String host = Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
-    List.of("SLURMD_NODENAME", "SLURM_NODELIST", "SLURM_JOB_NODELIST", "SLURM_STEP_NODELIST")
+    List.of("SLURMD_NODENAME", "SLURM_NODELIST", "SLURM_JOB_NODELIST")
         .forEach(name -> variables.putIfAbsent(name, host));
-    List.of("SLURM_NNODES", "SLURM_JOB_NUM_NODES", "SLURM_STEP_NUM_NODES")
-        .forEach(name -> variables.put(name, "1"));
+    variables.put("SLURM_JOB_NUM_NODES", "" + cpus().size());
+    options
+        .typed()
+        .value("ntasks-per-node")
+        .ifPresent(each -> variables.put("SLURM_NTASKS_PER_NODE", each));
     List.of("SLURM_CPUS_ON_NODE", "SLURM_JOB_CPUS_PER_NODE")
-        .forEach(name -> variables.putIfAbsent(name, Integer.toString(cpus())));
-    variables.put("SLURM_NODEID", "0");
+        .forEach(name -> variables.putIfAbsent(name, "" + cpus().getFirst()));
+
     variables.putIfAbsent("SLURM_JOBID", job);
     options
         .count("cpus-per-task")

@@ -32,7 +32,9 @@ class DirectivesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "-n 8 --ntasks-per-node 4, one machine",
+    "-N1 -n 8 --ntasks-per-node 4, above --nodes",
+    "-N65, may have 64",
+    "-N0, nodes",
     "--mem = 4G, Invalid directive",
     "\u2013mem=4G, Invalid directive",
     "hetjob, Invalid directive",
@@ -48,5 +50,24 @@ class DirectivesTest {
     var script = new BatchScript(("#!/bin/sh\n#SBATCH " + line + "\ntrue\n").getBytes(UTF_8));
     return JobSize.of(
         new SlurmOptions(script.directives(SubmitSyntax.ofSbatch(), _ -> {}), List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          -N3                                 | 1(x3)   | 1 | 0
+          -N3 -n7 -c2                         | 3,2(x2) | 6 | 0
+          -n8 --ntasks-per-node=4             | 4(x2)   | 4 | 0
+          -N4 -n2                             | 1(x2)   | 1 | 0
+          -w a,b --ntasks-per-node=2 --gpus=6 | 2(x2)   | 2 | 3
+          -N2-8 -n12 --ntasks-per-node=4      | 4(x3)   | 4 | 0
+          -N2 -n4 --gpus-per-task=2           | 2(x2)   | 2 | 4
+          """)
+  void sizesOnEachOfSeveralMachines(String line, String tasksPerNode, int cpus, int gpus) {
+    JobSize size = sizeOf(line);
+    assertThat(size.tasksPerNode()).isEqualTo(tasksPerNode);
+    assertThat(List.of(size.cpus(), size.gpus())).containsExactly(cpus, gpus);
   }
 }

@@ -96,6 +96,15 @@ public final class Layout {
     return width[kind];
   }
 
+  /** The most that a task of the kind runs on. */
+  public int machines(int kind) {
+    return IntStream.range(0, kindOfStream.length)
+        .filter(stream -> kindOf(stream) == kind)
+        .map(stream -> workload.streams().get(stream).machinesOrDefault())
+        .max()
+        .orElse(1);
+  }
+
   /** One task's end may not make room for a task of the kind. */
   public boolean isWide(int kind) {
     return width[kind] > 1 || needs(kind).severalDevices();

@@ -75,7 +75,10 @@ final class CrossChecks {
           checkArgument(cap > 0, "caps: the cap of %s must be 1 or more", lane);
           checkArgument(
               streams.stream()
-                  .noneMatch(s -> LanePaths.within(s.lane(), lane) && s.slotsOrDefault() > cap),
+                  .noneMatch(
+                      s ->
+                          LanePaths.within(s.lane(), lane)
+                              && s.machinesOrDefault() * s.slotsOrDefault() > cap),
               "caps: %s has tasks that are wider than its cap",
               lane);
         });

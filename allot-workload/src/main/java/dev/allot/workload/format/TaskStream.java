@@ -3,6 +3,7 @@ package dev.allot.workload.format;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.TaskRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param devices how many each task needs of each kind
  * @param preemptible its tasks may be evicted, and run again
  * @param job the job that all its tasks belong to
+ * @param machines each task runs on so many at once, with its slots, memory and devices on each
  */
 public record TaskStream(
     String lane,
@@ -43,7 +45,8 @@ public record TaskStream(
     Map<String, Integer> devices,
     boolean preemptible,
     @Nullable String job,
-    @Nullable Integer priority) {
+    @Nullable Integer priority,
+    @Nullable Integer machines) {
   private static final int DEFAULT_MEMORY_MB = 100;
 
   /** What a task does for its duration. */
@@ -67,6 +70,10 @@ public record TaskStream(
     checkArgument(onS == null || onS >= 0.001, "on_s must be 0.001 or more");
     checkArgument(offS == null || offS >= 0.001, "off_s must be 0.001 or more");
     checkArgument(slots == null || slots > 0, "slots must be 1 or more");
+    checkArgument(
+        machines == null || (machines > 0 && machines <= TaskRequest.MOST_MACHINES),
+        "machines must be from 1 to %s",
+        TaskRequest.MOST_MACHINES);
     checkArgument(resubmit >= 0 && resubmit <= 1, "resubmit must be from 0 to 1");
     checkArgument(memoryMb == null || memoryMb >= 0, "memory_mb must not be negative");
     int mostMb = requireNonNullElse(memoryMb, DEFAULT_MEMORY_MB);
@@ -104,11 +111,16 @@ public record TaskStream(
         devices,
         true,
         job,
-        priority);
+        priority,
+        machines);
   }
 
   public int slotsOrDefault() {
     return slots == null ? 1 : slots;
+  }
+
+  public int machinesOrDefault() {
+    return requireNonNullElse(machines, 1);
   }
 
   public int memoryMbOrDefault() {

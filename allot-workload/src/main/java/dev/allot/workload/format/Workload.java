@@ -187,6 +187,7 @@ public record Workload(
   public boolean slowable(TaskStream stream) {
     return stream.maySuspend()
         && !stream.holdsDevices()
+        && stream.machinesOrDefault() == 1
         && neverSuspended.stream().noneMatch(path -> LanePaths.within(stream.lane(), path));
   }
 
@@ -271,5 +272,9 @@ public record Workload(
   /** The file's seconds in the unit of every clock and record. */
   public static long micros(double seconds) {
     return Math.round(seconds * 1e6);
+  }
+
+  public boolean hasGangs() {
+    return streams.stream().anyMatch(stream -> stream.machinesOrDefault() > 1);
   }
 }

@@ -23,6 +23,9 @@ public final class RunLog {
 
   private static final int NONE = -1;
 
+  /** Peers add the rank to the id of a task on several machines, on all but the first. */
+  private static final char BEFORE_RANK = '@';
+
   /** The most slots that a peer gave out at once, and when it first did. */
   public record Peak(String peer, double slots, long atMicros) {}
 
@@ -56,6 +59,7 @@ public final class RunLog {
   private final LongArrayList startedAt = new LongArrayList();
   private final LongArrayList endedAt = new LongArrayList();
   private final BitSet killed = new BitSet();
+  private final BitSet further = new BitSet();
   private final BitSet suspended = new BitSet();
   private final Int2ObjectMap<List<Span>> pauses = new Int2ObjectOpenHashMap<>();
   private final List<Load> loads = new ArrayList<>();
@@ -70,6 +74,7 @@ public final class RunLog {
   public void started(long micros, String peerId, String taskId, int attemptNumber, int slotCount) {
     Open run = key(peerId, taskId, attemptNumber);
     open.put(run, size());
+    further.set(size(), taskId.indexOf(BEFORE_RANK) >= 0);
     idPrint.add(run.idPrint());
     peer.add(run.peer());
     attempt.add(attemptNumber);
@@ -146,7 +151,9 @@ public final class RunLog {
     if (number == loads.size()) {
       loads.add(new Load(peerId));
     }
-    return new Open(NameTable.fingerprint(taskId), number, attemptNumber);
+    int end = taskId.indexOf(BEFORE_RANK);
+    return new Open(
+        NameTable.fingerprint(end < 0 ? taskId : taskId.substring(0, end)), number, attemptNumber);
   }
 
   private void endPause(int run, long micros) {
@@ -228,5 +235,10 @@ public final class RunLog {
 
   public boolean killed(int run) {
     return killed.get(run);
+  }
+
+  /** Whether it is a member of a task on several machines, and not the first. */
+  public boolean further(int run) {
+    return further.get(run);
   }
 }

@@ -54,7 +54,12 @@ final class Fairness {
   }
 
   /** As {@link Service#add}. */
-  void add(int task, long sinceMicros, List<Attempt> attempts, @Nullable Attempt recorded) {
+  void add(
+      int task,
+      long sinceMicros,
+      List<Attempt> attempts,
+      GangRuns members,
+      @Nullable Attempt recorded) {
     service.add(task, sinceMicros, attempts, recorded);
     int stream = history.tasks().stream(task);
     int slots = layout.width(layout.kindOf(stream));
@@ -69,7 +74,13 @@ final class Fairness {
       List<Leg> legs = attempt.legsUntil(endedAt);
       snapshots.waited(
           stream, waitingSince, attempt.startedAt(), readyAgain || waitingSince == sinceMicros);
-      snapshots.ran(task, attempt, legs);
+      if (members.further().isEmpty()) {
+        snapshots.ran(task, attempt, legs);
+      } else {
+        members
+            .membersOf(members.firsts().get(attempts.indexOf(attempt)))
+            .forEach(run -> snapshots.ran(task, run, legs));
+      }
       permits.add(stream, attempt, endedAt);
       for (Leg leg : legs) {
         if (leg.paused() ? undisturbed : leg.speed() < 1) {

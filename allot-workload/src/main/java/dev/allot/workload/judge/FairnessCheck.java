@@ -53,7 +53,7 @@ final class FairnessCheck {
     Workload workload = history.workload();
     return IntStream.rangeClosed(0, (int) Math.floor(workload.runS() - Workload.FULL_WINDOW_S))
         .mapToObj(s -> new Span(Workload.micros(s), Workload.micros(s + Workload.FULL_WINDOW_S)))
-        .filter(window -> healthy(history, window))
+        .filter(window -> healthy(history, window) && !workload.hasGangs())
         .toList();
   }
 

@@ -65,7 +65,13 @@ public final class Judge {
     runs.peaks().forEach(this::checkSlots);
     TaskRuns joined = new TaskRuns(history, runs);
     for (int task = 0; task < tasks.size(); task++) {
-      take(task, joined.of(task));
+      int machines = workload.streams().get(tasks.stream(task)).machinesOrDefault();
+      var members =
+          new GangRuns(joined.of(task), machines > 1 ? joined.furtherMembersOf(task) : List.of());
+      if (machines > 1) {
+        members.check(history, task, machines, findings);
+      }
+      take(task, members);
     }
   }
 
@@ -77,7 +83,8 @@ public final class Judge {
     return new Judge(evidence.history(), evidence.runs(), rules).report(evidence.runs());
   }
 
-  private void take(int task, List<Attempt> attempts) {
+  private void take(int task, GangRuns members) {
+    List<Attempt> attempts = members.wholes();
     int stream = tasks.stream(task);
     String lane = workload.streams().get(stream).lane();
     long answeredAt = Math.min(tasks.answeredAt(task), history.endedAt());
@@ -102,8 +109,8 @@ public final class Judge {
       accepted++;
       stalls.progressed(lane, answeredAt);
       Attempt recorded = recordedAttempt(task, attempts);
-      checks.check(task, attempts, recorded);
-      fairness.add(task, Math.min(startedAt, tasks.storedAt(task)), attempts, recorded);
+      checks.check(task, attempts, members, recorded);
+      fairness.add(task, Math.min(startedAt, tasks.storedAt(task)), attempts, members, recorded);
       pauses.add(attempts, attempt -> service.endOf(task, attempt));
     }
     if (tasks.isFinished(task)) {
@@ -134,7 +141,10 @@ public final class Judge {
 
   private Report report(RunLog runs) {
     Fairness.Verdicts shares = fairness.judge(runs, findings);
-    if (shares.windows().judgedWindows() == 0) {
+    if (workload.hasGangs()) {
+      notes.add(
+          "shares and idle slots are measured but not judged, as tasks on several machines meet their shares only over hours; the ideal gives each of them one machine");
+    } else if (shares.windows().judgedWindows() == 0) {
       notes.add(
           "shares and idle slots are measured but not judged, as the run has no 10 minutes of"
               + " healthy network");

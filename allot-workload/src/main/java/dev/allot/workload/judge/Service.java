@@ -43,7 +43,9 @@ final class Service {
    */
   void add(int task, long sinceMicros, List<Attempt> attempts, @Nullable Attempt recorded) {
     int stream = tasks.stream(task);
-    int width = layout.width(layout.kindOf(stream));
+    int width =
+        layout.width(layout.kindOf(stream))
+            * history.workload().streams().get(stream).machinesOrDefault();
     meter.changeDemand(stream, sinceMicros, width);
     if (recorded == null) {
       meter.changeDemand(stream, tasks.resultAt(task), -width);

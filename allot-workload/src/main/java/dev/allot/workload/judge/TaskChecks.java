@@ -53,11 +53,18 @@ final class TaskChecks {
   }
 
   /** {@code recorded} is the attempt that the task's result names, if it is on record. */
-  void check(int task, List<Attempt> attempts, @Nullable Attempt recorded) {
+  void check(int task, List<Attempt> attempts, GangRuns members, @Nullable Attempt recorded) {
     Supplier<String> evidence = () -> tasks.describe(task) + "; runs " + attempts;
     long evictedBefore = evicted;
     for (int i = 1; i < attempts.size(); i++) {
-      checkRepeat(streamOf(task), attempts.get(i - 1), attempts.get(i), evidence);
+      Attempt next = attempts.get(i);
+      // The loss of any member is the cause for all.
+      Attempt lost =
+          members.membersOf(attempts.get(i - 1)).stream()
+              .filter(run -> removedBy(run.peer(), next.startedAt() + STALE_VIEW_MICROS))
+              .findFirst()
+              .orElse(attempts.get(i - 1));
+      checkRepeat(streamOf(task), lost, next, evidence);
     }
     if (rules == JudgeRules.MENDED && evicted - evictedBefore > MOST_EVICTIONS) {
       findings.add(

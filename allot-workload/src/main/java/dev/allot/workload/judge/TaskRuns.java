@@ -127,8 +127,20 @@ final class TaskRuns {
 
   /** In the order of their claims, which no clock can confuse. */
   List<Attempt> of(int task) {
+    return of(task, false);
+  }
+
+  /** The members of its attempts, but for the first of each, if it is on several machines. */
+  List<Attempt> furtherMembersOf(int task) {
+    return of(task, true);
+  }
+
+  private List<Attempt> of(int task, boolean further) {
     List<Attempt> attempts = new ArrayList<>(1);
     for (int run = lastRunOfTask[task]; run != NONE; run = runBefore[run]) {
+      if (runs.further(run) != further) {
+        continue;
+      }
       attempts.add(
           new Attempt(
               runs.peer(run),

@@ -233,6 +233,7 @@ final class TaskSender {
         .job(stream.job())
         .priority(stream.priority())
         .slots(stream.slots())
+        .machines(stream.machines())
         .needs(needs)
         .devices(stream.devices().isEmpty() ? null : stream.devices())
         .build();

@@ -224,8 +224,15 @@ final class TaskOptions {
   @Option(
       names = "--slots",
       paramLabel = "N",
-      description = "Slots that it takes, on one peer. Default: 1.")
+      description = "Slots that it takes on each of its machines. Default: 1.")
   @Nullable Integer slots;
+
+  @Option(
+      names = "--machines",
+      paramLabel = "N",
+      description =
+          "Run it on so many machines at once. The command runs on the first, and can use srun or mpirun.")
+  @Nullable Integer machines;
 
   @Option(
       names = "--exclusive",
@@ -360,6 +367,7 @@ final class TaskOptions {
         .retries(retries)
         .hosts(hosts)
         .excludeHosts(excludeHosts)
+        .machines(machines)
         .surviveOom(surviveOom)
         .notifyTo(notifyTo)
         .notifyOn(notifyOn)

@@ -1,0 +1,65 @@
+package dev.allot.exec.step;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Joiner;
+import dev.allot.env.Crew;
+import dev.allot.env.Runner;
+import dev.allot.exec.cell.Command;
+import dev.allot.exec.mount.CellFiles;
+import dev.allot.slurm.common.HostList;
+import dev.allot.slurm.submit.StepPlan;
+import dev.allot.slurm.submit.StepPlanner;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What tells a task's first machine of its others, in the terms that MPI and PyTorch read. */
+final class CrewVariables {
+  /** In the cell. It has srun and scontrol for a task that sbatch has not sent. */
+  static final String FOLDER = "bin";
+
+  private static final int FIRST_PORT = 20_000;
+  private static final int PORTS = 10_000;
+
+  private CrewVariables() {}
+
+  static Map<String, String> of(Runner.Launch launch, Crew crew, CellFiles files) {
+    Map<String, String> given = requireNonNullElse(launch.process().env(), Map.of());
+    String hosts = crew.mates().stream().map(Crew.Mate::host).collect(joining(","));
+    List<Integer> slots = crew.mates().stream().map(Crew.Mate::slots).toList();
+    Map<String, String> own = new HashMap<>();
+    List.of("ALLOT_HOSTS", "SLURM_NODELIST", "SLURM_JOB_NODELIST")
+        .forEach(name -> own.put(name, hosts));
+    List.of("SLURM_NNODES", "SLURM_JOB_NUM_NODES")
+        .forEach(name -> own.put(name, "" + slots.size()));
+    own.put(StepPlanner.SLOTS_VARIABLE, Joiner.on(',').join(slots));
+    own.put("SLURMD_NODENAME", crew.self().host());
+    own.put("SLURM_LAUNCH_NODE_IPADDR", crew.self().address().host());
+    boolean isJob = StepPlan.isJob(given);
+    String cpus = isJob ? given.get("SLURM_CPUS_ON_NODE") : null;
+    own.put(
+        "SLURM_JOB_CPUS_PER_NODE",
+        cpus == null ? HostList.counts(slots) : cpus + "(x" + slots.size() + ")");
+    if (!isJob || !given.containsKey("SLURM_TASKS_PER_NODE")) {
+      own.put("SLURM_TASKS_PER_NODE", HostList.counts(slots));
+    }
+    if (!isJob) {
+      List.of("SLURM_JOB_ID", "SLURM_JOBID")
+          .forEach(name -> own.put(name, "" + Math.max(0, launch.jobId())));
+      List.of("SLURM_NODEID", "SLURM_PROCID", "SLURM_LOCALID").forEach(name -> own.put(name, "0"));
+      own.put(
+          "SLURM_GPUS_ON_NODE",
+          "" + launch.devices().getOrDefault(Runner.Launch.GPU, List.of()).size());
+      own.put(
+          "PATH",
+          files.inside().resolve(FOLDER) + ":" + given.getOrDefault("PATH", Command.DEFAULT_PATH));
+      // Two such tasks may have the same first machine.
+      int port = FIRST_PORT + Math.floorMod(launch.taskId().hashCode() + launch.attempt(), PORTS);
+      own.put("MASTER_ADDR", given.getOrDefault("MASTER_ADDR", crew.self().host()));
+      own.put("MASTER_PORT", given.getOrDefault("MASTER_PORT", "" + port));
+    }
+    return own;
+  }
+}

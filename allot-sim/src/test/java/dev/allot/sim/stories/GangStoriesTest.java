@@ -1,0 +1,329 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static dev.allot.sim.stories.Stage.resultOf;
+import static dev.allot.sim.stories.Stage.sleep;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.Explanation;
+import dev.allot.api.Lanes;
+import dev.allot.api.LedgerReport;
+import dev.allot.api.Result;
+import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
+import dev.allot.env.Crew;
+import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
+import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.TaskId;
+import dev.allot.task.WorkerMessage;
+import dev.allot.testkit.Fabric;
+import dev.allot.testkit.Machine;
+import dev.allot.workload.format.Workload;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One task on several machines. Three stable peers without slots serve three zones of workers. */
+class GangStoriesTest {
+  private Stage stage = stageOf(lane(1));
+
+  private static Stage stageOf(Lanes.Node ofA) {
+    return new Stage(
+        2,
+        Map.of("a", ofA, "b", lane(1), "c", lane(1)),
+        peers(5, 0),
+        zone("x"),
+        zone("y"),
+        zone("z"));
+  }
+
+  private static Workload.Group zone(String name) {
+    return new Workload.Group(4, 4, List.of(), name).asWorkerOnly();
+  }
+
+  @Test
+  void allMembersStartTogetherInOneZoneAndGiveOneResultAndOneCharge() {
+    String id = submit(gang("a", 4, 5_000).slots(2));
+    stage.world.runForMs(6_000);
+
+    Result result = resultOf(stage.task(id));
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(result.chargedMs()).isEqualTo(4 * 2 * 5_000);
+    assertThat(requireNonNull(result.host()).split(",", -1)).hasSize(4).doesNotHaveDuplicates();
+    assertThat(members(id))
+        .hasSize(4)
+        .allMatch(run -> Math.abs(run.fromMs() - first(id).fromMs()) < 100);
+    assertThat(zones(id)).hasSize(1);
+    assertThat(stage.running()).isEmpty();
+  }
+
+  @Test
+  void itSpansZonesOnlyIfNoneHasRoom() {
+    List<String> ids = stage.submit(2, gang("a", 3, 60_000).slots(4).build());
+    stage.world.runForMs(2_000);
+    String inTheLastZone = submit(gang("a", 3, 60_000).slots(4));
+    stage.world.runForMs(2_000);
+    String inWhatIsLeft = submit(gang("a", 3, 60_000).slots(4));
+    stage.world.runForMs(2_000);
+
+    assertThat(List.of(ids.getFirst(), ids.getLast(), inTheLastZone))
+        .allMatch(id -> zones(id).size() == 1);
+    assertThat(zones(inWhatIsLeft)).hasSize(3);
+  }
+
+  @Test
+  void sixtyFourMembersStartTogetherInOneZoneOfThree() {
+    Workload.Group[] groups =
+        Stream.concat(
+                Stream.of(peers(5, 0)),
+                Stream.of("x", "y", "z")
+                    .map(name -> new Workload.Group(70, 4, List.of(), name).asWorkerOnly()))
+            .toArray(Workload.Group[]::new);
+    stage = new Stage(2, Map.of("a", lane(1)), groups);
+    String id = submit(gang("a", 64, 1_000).exclusive(true));
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(members(id)).hasSize(64).allMatch(run -> first(id).fromMs() - run.fromMs() < 100);
+    assertThat(zones(id)).hasSize(1);
+  }
+
+  @Test
+  void manyThatComeTogetherEachLieInOneZone() {
+    List<String> ids = stage.submit(12, gang("a", 3, 60_000).build());
+    stage.world.runForMs(2_000);
+
+    assertThat(ids).allMatch(id -> members(id).size() == 3 && zones(id).size() == 1);
+  }
+
+  @Test
+  void noneStartsWhileOneMemberNeverGetsItsOrders() {
+    PeerId deaf = requireNonNull(stage.pool.hosts().getLast().peer()).id();
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                envelope.to().equals(deaf)
+                    && envelope.body() instanceof WorkerMessage.Orders orders
+                    && !orders.assignments().isEmpty());
+    String id = submit(gang("a", 12, 1_000).atMostOnce(true));
+    stage.world.runForMs(20_000);
+    assertThat(stage.runs(_ -> true)).isEmpty();
+
+    stage.world.network().lose(_ -> false);
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.task(id).attempts()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void ifAMachineIsLostAllStopAndItRunsAgainWhole(int rank) {
+    String id = submit(gang("a", 3, 40_000));
+    stage.world.runForMs(5_000);
+    Machine lost = member(id, rank).machine();
+    lost.crash();
+    stage.world.runForMs(70_000);
+
+    assertThat(stage.task(id).attempts()).isEqualTo(2);
+    assertThat(resultOf(stage.task(id)).chargedMs()).isEqualTo(3 * 40_000);
+    List<Stage.Run> runs = members(id);
+    assertThat(runs).hasSize(6);
+    assertThat(runs.subList(0, 3))
+        .allMatch(run -> run.machine().equals(lost) || run.toMs() <= runs.get(3).fromMs());
+  }
+
+  @Test
+  void aCommandThatEndsAfterItsMemberWasLostGivesNoResult() {
+    String again = submit(gang("a", 2, 3_000).slots(4));
+    String once = submit(gang("b", 2, 3_000).slots(4).atMostOnce(true));
+    stage.world.runForMs(2_000);
+    member(again, 1).machine().crash();
+    member(once, 1).machine().crash();
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.task(again).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.task(again).attempts()).isEqualTo(2);
+    assertThat(stage.task(once).state()).isEqualTo(Task.State.LOST);
+    assertThat(resultOf(stage.task(once)).chargedMs()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void allStandStillWhileOneIsSilentAndGoOnWhenItIsBack(int rank) {
+    String id = submit(gang("a", 3, 200_000).atMostOnce(true));
+    stage.world.runForMs(100_000);
+    Fabric.Split split = stage.world.network().split(List.of(member(id, rank).machine()));
+    stage.world.runForMs(20_000);
+    assertThat(stage.running()).isEmpty();
+    assertThat(stage.why(id)).isEqualTo(Explanation.Cause.SUSPENDED);
+    stage.replicas(requireNonNull(TaskId.parse(id)).shard()).getFirst().machine().pause();
+    stage.world.runForMs(10_000);
+    split.heal();
+    stage.pool.hosts().forEach(host -> host.machine().resume());
+    stage.world.runForMs(130_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(resultOf(stage.task(id)).chargedMs()).isEqualTo(3 * 200_000);
+    assertThat(members(id)).hasSize(3);
+  }
+
+  @Test
+  void aSilentMembersEscrowIsBackWithinAMinute() {
+    String id = submit(gang("a", 3, 200_000).atMostOnce(true));
+    stage.world.runForMs(100_000);
+    stage.world.network().split(List.of(member(id, 1).machine()));
+    stage.world.runForMs(50_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+    assertThat(stage.<LedgerReport>call(PoolApi::ledger).holders())
+        .noneMatch(holder -> holder.role().equals("worker"));
+  }
+
+  @Test
+  void aCancelEndsAllMembers() {
+    String id = submit(gang("a", 5, 600_000));
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.<Task>call((api, reply) -> api.cancel(id, reply)).state())
+        .isEqualTo(Task.State.CANCELLED);
+    assertThat(members(id)).hasSize(5).allMatch(run -> run.toMs() <= stage.world.nowMs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoThatEachNeedMostOfAFullPoolStartOnceTheTasksInTheirWayHaveEnded(boolean ownersMove) {
+    Random random = new Random(1);
+    stage.submit(
+        Stream.generate(() -> sleep("c", 1_000 + random.nextInt(59_000))).limit(2_000).toList());
+    stage.world.runForMs(5_000);
+    List<String> ids =
+        List.of(
+            submit(gang("a", 9, 10_000).exclusive(true)),
+            submit(gang("b", 9, 10_000).exclusive(true)));
+    for (SimulatedHost host : stage.pool.stableHosts()) {
+      if (ownersMove) {
+        host.machine().crash();
+        stage.pool.start(host);
+      }
+      stage.world.runForMs(12_500);
+    }
+    assertThat(ids).anyMatch(id -> members(id).size() == 9);
+
+    stage.world.runForMs(80_000);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aLaneOfWideTasksDoesNotKeepTheRoomThatIsGatheredForIt() {
+    Random random = new Random(1);
+    for (String lane : List.of("b", "c")) {
+      stage.submit(
+          Stream.generate(() -> sleep(lane, 5_000 + random.nextInt(55_000), 0, 2))
+              .limit(500)
+              .toList());
+    }
+    stage.world.runForMs(5_000);
+    String id = submit(gang("a", 10, 600_000).exclusive(true));
+    stage.world.runForMs(62_000);
+
+    assertThat(members(id)).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void preemptibleBorrowersAreEvictedForItEachWhole(int machinesOfEach) {
+    List<String> borrowers =
+        stage.submit(
+            12 / machinesOfEach,
+            gang("b", machinesOfEach, 600_000).exclusive(true).preemptible(true).build());
+    stage.world.runForMs(5_000);
+    String id = submit(gang("a", 4, 10_000).exclusive(true));
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.RUNNING);
+    assertThat(stage.states(borrowers))
+        .filteredOn(Task.State.WAITING::equals)
+        .hasSize(4 / machinesOfEach);
+    assertThat(stage.running()).hasSize(12);
+  }
+
+  @Test
+  void itsMembersCountTogetherUnderACap() {
+    stage = stageOf(new Lanes.Node(1.0, 10, null, null, null, null));
+    String tooWide = submit(gang("a", 6, 1_000).slots(2));
+    List<String> ids = stage.submit(4, gang("a", 3, 10_000).slots(2).build());
+    stage.world.runForMs(25_000);
+    assertThat(stage.running()).hasSize(3);
+
+    stage.world.runForMs(20_000);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.why(tooWide)).isEqualTo(Explanation.Cause.CAPPED);
+  }
+
+  @Test
+  void oneThatNeedsMoreMachinesThanThereAreHoldsNoneAndSaysSo() {
+    String id = submit(gang("a", 13, 1_000).exclusive(true));
+    stage.submit(48, sleep("b", 60_000));
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.running()).hasSize(48);
+    assertThat(stage.<Explanation>call((api, reply) -> api.why(id, reply)).message())
+        .contains("13 machines", "only 12");
+  }
+
+  @Test
+  @Tag("sweep")
+  void otherLanesKeepTheirSharesBesideABacklogOfGangsThatExceedItsOwn() {
+    Random random = new Random(1);
+    for (String lane : List.of("b", "c")) {
+      stage.submit(
+          Stream.generate(() -> sleep(lane, 10_000 + random.nextInt(40_000)))
+              .limit(3_000)
+              .toList());
+    }
+    stage.submit(40, gang("a", 8, 120_000).exclusive(true).build());
+    stage.world.runForMs(3_000_000);
+
+    assertThat(stage.slotsUsed(3_000_000, "b")).isGreaterThan(0.95 * 16);
+    assertThat(stage.slotsUsed(3_000_000, "c")).isGreaterThan(0.95 * 16);
+    assertThat(stage.slotsUsed(3_000_000, "a")).isGreaterThan(0.75 * 16);
+  }
+
+  private static TaskRequest.Builder gang(String lane, int machines, long sleepMs) {
+    return sleep(lane, sleepMs).toBuilder().machines(machines);
+  }
+
+  private String submit(TaskRequest.Builder task) {
+    return stage.submit(1, task.build()).getFirst();
+  }
+
+  private List<Stage.Run> members(String id) {
+    return stage.runs(run -> Crew.taskIdIn(run.id()).equals(id));
+  }
+
+  private Stage.Run first(String id) {
+    return member(id, 0);
+  }
+
+  private Stage.Run member(String id, int rank) {
+    return stage.runs(run -> run.id().equals(Crew.runName(id, rank))).getFirst();
+  }
+
+  private Set<String> zones(String id) {
+    return members(id).stream()
+        .map(run -> stage.pool.host(run.machine().index()).group().zone())
+        .collect(Collectors.toSet());
+  }
+}

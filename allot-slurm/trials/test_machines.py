@@ -1,0 +1,94 @@
+"""Jobs on several machines. A local pool's peers share a host, so ranks tell their cells apart."""
+
+import json
+import os
+import signal
+
+from slurm_pool import SlurmTestCase
+
+
+class Machines(SlurmTestCase):
+    up_options = "--peers 3 --workers 1 --slots 4"
+
+    def job(self, options: str, code: str) -> list[str]:
+        """Runs a script that must succeed, and returns its lines."""
+        (self.work / "job").write_text("#!/bin/bash -e\n" + code)
+        command = f"sbatch -QW -o out {options} job || code=$?; cat out; exit $code"
+        return self.ok(command).splitlines()
+
+    def test_ranks_are_dealt_out_in_blocks_each_machine_with_its_own_scratch(self) -> None:
+        printed = self.job(
+            "-N3 -n5",
+            """echo $SLURM_NNODES $SLURM_TASKS_PER_NODE $(scontrol show hostnames | wc -l)
+            srun sh -c 'touch $TMPDIR/$SLURM_PROCID'
+            srun sh -c 'echo $SLURM_PROCID $SLURM_NODEID $SLURM_LOCALID' | sort
+            srun -n3 sh -c 'echo $(ls $TMPDIR)' | sort""",
+        )
+        ranks = ["0 0 0", "1 0 1", "2 1 0", "3 1 1", "4 2 0"]
+        self.assertEqual(printed, ["3 2(x2),1 3", *ranks, "0 1", "2 3", "4"])
+
+    def test_tasks_that_no_machine_holds_spread_and_steps_take_the_machines_that_are_free(
+        self,
+    ) -> None:
+        printed = self.job(
+            "-n6",
+            """echo $SLURM_TASKS_PER_NODE
+            for each in 1 2; do
+              srun -N1 -n1 -c3 sh -c "touch $each; until [ -e 1 -a -e 2 ]; do sleep 0.1; done" &
+            done
+            wait
+            srun -N3 true 2>&1 || true""",
+        )
+        self.assertEqual(printed[0], "3(x2)")
+        self.assertIn("asks for 3 nodes, and the job has 2", printed[1])
+
+    def test_streams_and_codes_reach_every_machine(self) -> None:
+        printed = self.job(
+            "-N2 --ntasks-per-node=2",
+            """head -c 5000000 /dev/urandom >data
+            srun md5sum <data | uniq -c | grep -c "4 $(md5sum <data)"
+            srun sh -c '[ $SLURM_PROCID != 3 ] || cat data' </dev/null | cmp - data
+            srun sh -c 'exit $SLURM_PROCID' 2>/dev/null || echo $?
+            srun -K sh -c '[ $SLURM_PROCID = 3 ] && exit 1; sleep 900' 2>/dev/null || echo killed
+            srun yes 2>/dev/null | head -1""",
+        )
+        self.assertEqual(printed, ["1", "3", "killed", "y"])
+
+    def test_a_signal_and_a_cancel_reach_each_rank_once(self) -> None:
+        (self.work / "rank").write_text("""
+            trap 'echo USR1 >>got.$SLURM_PROCID' USR1
+            trap 'echo TERM >>got.$SLURM_PROCID; sleep 1; exit' TERM
+            touch got.$SLURM_PROCID
+            while :; do sleep 0.1; done""")
+        job = self.ok("sbatch --parsable -N3 --wrap 'srun sh rank'").strip()
+        self.until(lambda: len(list(self.work.glob("got.*"))) == 3)
+        self.ok(f"scancel -s USR1 {job}")
+        self.until(lambda: all(each.read_text() for each in self.work.glob("got.*")))
+        self.ok(f"scancel {job}")
+        self.until(lambda: not self.ok(f"squeue -h -j {job}"))
+        self.assertEqual(
+            [each.read_text() for each in self.work.glob("got.*")], ["USR1\nTERM\n"] * 3
+        )
+
+    def test_allot_submit_brings_its_own_srun(self) -> None:
+        printed = self.ok(
+            "allot submit --lane batch --machines 4 --slots 2 --wait -- sh -c"
+            " 'echo $SLURM_TASKS_PER_NODE; scontrol show hostnames | wc -l; srun echo . | wc -l'"
+        )
+        self.assertEqual(printed.split(), ["2(x4)", "4", "4"])
+        with_image = f"allot submit --lane batch --machines 2 --image oci:{'0' * 64} true"
+        self.assertIn("no image", self.fails(with_image))
+        self.assertIn("fewer than 5 peers", self.fails("sbatch -N5 --wrap true"))
+
+    def test_a_script_that_outlasts_a_dead_machine_gives_no_result(self) -> None:
+        (self.work / "job").write_text("""#!/bin/bash
+            srun sh -c 'touch began.$SLURM_PROCID; [ "$SLURM_RESTART_COUNT" ] || sleep 5'
+            echo ended ${SLURM_RESTART_COUNT:-0} >>ends""")
+        job = self.ok("sbatch --parsable -N4 job").strip()
+        self.until(lambda: len(list(self.work.glob("began.*"))) == 4)
+        plans = json.loads((self.folder / "allot/pool/pool.json").read_text())["peers"]
+        os.kill(self.pid_of_peer(plans[-1]["index"]), signal.SIGKILL)
+        self.allot("up")
+        self.until(lambda: not self.ok(f"squeue -h -j {job}"))
+        self.assertEqual((self.work / "ends").read_text().splitlines()[-1], "ended 1")
+        self.assertEqual(self.ok(f"sacct -nXP -j {job} -o state,nnodes"), "COMPLETED|4\n")

@@ -1,0 +1,74 @@
+# One task on several machines
+
+## The problem
+
+11% of public job scripts ask for more than one node, and were refused. A model that did three users' work beside real Slurm had shown what is needed: twelve variables, and an `srun` that starts ranks on named machines. The rest is the pool's part. All members must start or none, a lost one must stop all, and two such tasks must not each hold half of the pool.
+
+## The model
+
+A **gang** has one claim, which lists its members. Only the first member runs the command. The others run `sleep` in a cell, which the first one's `srun` enters as it enters its own. These options were weighed by reading, and only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A job of N tasks that is granted whole | Users would see N results, and a retry would be a rerun of the job. |
+| A claim for each task and rank | Listings, cancels, job limits, retries and expiry all find a task's one claim by its id. Each would need to know of ranks, and one more record would have to join the outcomes. |
+| The first member supervises the others | Workers have no messages for each other, and the shard could not tell when a cap's permits are free. |
+| **One claim, and a roll in the owner's memory** | The ledger, permits, queues and results see one wide task. |
+
+| Rule | The hole that it closes | Its test |
+| --- | --- | --- |
+| No allowance until every member has its slots. | A refusal by one would cost an attempt on all. | A story with a member that never gets its orders |
+| The first member gets its part only once all others run. | The command could start without them. With this rule a member may still give its claim back at any time before it starts, so nobody waits in a two-phase commit. | `START_THE_FIRST_MEMBER_ALONE` |
+| The claim closes when every member has ended or is removed. | Permits would be free, or the next attempt running, while ranks of this one are alive. | `CLOSE_A_GANG_AT_ITS_FIRST_OUTCOME` |
+| A member that never reports voids the outcome. | `mpirun` fails within a second of a crash, and the removal takes 15 s. The task would have failed, or with `srun a; echo done` succeeded. | `OVERLOOK_A_LOST_MEMBER` |
+| No outcome is acknowledged before the claim closes. | A new owner would not know who has ended. So nothing but the members is stored. | The swarm's changes of owner |
+
+All members are charged for as long as the first ran. So a sleep is charged exactly, and a further member cannot inflate the bill.
+
+## A silent member
+
+A single task is parked: its escrow and permits return, and it waits for up to five minutes. A gang is not, for two reasons. Its live members still hold allowance, so parking would first need each to confirm that it is frozen, with a round number on every message against late copies. And those members keep their machines idle meanwhile.
+
+So the claim stays as it is for at most 30 s after the removal, and an heir takes the member's place in it. With 10 s of grace and the removal of a second silent member, the escrow is back within 55 s. The owner tops up no silent run, and a gang gets only 10 s ahead, so all members stand still before the removal with no message at all. The price is that a gang outlasts a cut of 45 s, and not one of five minutes. The streams of its ranks would end after 60 s anyway.
+
+**A wrong guess.** I thought that such an adoption need move nothing in the ledger. Four of the first 130 seeds showed a paused member that had run past its part. It now escrows the past use, as for a single task.
+
+## Gathering
+
+A decider reserves as many peers as the gang has members, or none, and grants them when a further round of prices shows each clear and reserved for it. Peers order gangs by the date of their turn, which is a total order, so the older gets all that it asks for. The date travels in the reservation, which lasts 5 s, so a new decider finds both its peers and its place there.
+
+- **A turn is kept once it is owed.** Otherwise the lane's own small tasks, or its bill for the idle slots, would end the gathering just before it is complete.
+- **The lane pays for the slots that idle.** They come off its lag, and a lane of gangs may be a day ahead where others may be five minutes. Without the second, one hour on the whole pool would be forgiven after five minutes.
+- **What failed.** In `workloads/machines/backlog.json` a gang of 16 never started in 40 minutes, and half of the pool idled. A lane of wide tasks keeps the room that they free unless a rival's deadline is clearly earlier, and the gang's deadline grew later as it paid for idle slots. No story had wide tasks in the way. A gang's reservation now stands against that too.
+- Lanes within their shares pass a gang that is over its own for its first minute, as they pass any wide task.
+
+### Waits and shares
+
+These are simulated, from one run each of the files in `workloads/machines/`. The pool has 24 machines of 8 slots and 4 GPUs, which two lanes fill with tasks of 10 to 300 s.
+
+| A gang of four machines comes to tasks that | Gangs | Median wait | Longest | Slots busy |
+| --- | --- | --- | --- | --- |
+| can be slowed | 4 | 4.5 ms | 4.7 ms | 100% |
+| hold the GPUs, and are preemptible | 4 | 24 s | 233 s | 91% |
+| hold the GPUs | 2 | 211 s | 258 s | 91% |
+
+The last row is the limit for a scheduler that does not know when tasks end: 16 tasks must end, and the longest of 16 is near the 300 s of the longest of all. Evictions keep to the victims' budget of 1.5%, which does not pay for four machines every 150 s. [Whole machines](whole-machines.md) meet the same bound.
+
+In `GangStoriesTest`, a lane that is due 16 of 48 slots has a backlog of gangs of 32. Over 50 minutes it got 14.1 slots, and the two other lanes 15.6 each. In ten minutes of `backlog.json`, the other lanes were 17% under and 12% over their dues.
+
+## Ranks on other machines
+
+A rank is an entered command behind one connection from the first member's peer, with the frames of `allot exec`. Workers that joined by token cannot check each other's certificates. A relay through a stable peer would put every rank's output on that peer, and end the step when it restarts. So both ends prove a ticket that the shard gave to just these two, by a MAC over both certificates. Such a connection carries no messages, and can only start a rank in that member's cell.
+
+The tickets come from the pool's sealing key. The protocol's own random numbers can be predicted from peers' ids.
+
+**What the trials found.** A local pool that root has started picks a task's account by its folder and `PATH`. The members had neither, so their ranks ran as another account, and could not enter the folder. Reading found that the file store served only a task's first peer.
+
+Seven peers with a network and a host name each ran Open MPI and MPICH with six ranks on three machines, by `sbatch` and by `allot submit`. torchrun and Lightning had four ranks on two. With a member's peer killed under Open MPI, the job began again on three machines 14 s later, and completed with five ranks. A job whose member was cut off for 35 s went on as the same attempt, and lost none of its ranks' 480 lines.
+
+## What is left open
+
+- A lane that has nothing in the pool for a minute is forgiven its lead.
+- A gang does not outlive its peers' restarts, as no step does.
+- The judge has no ideal for gangs, so it measures their shares and does not judge them.
+- Only the first member can be entered, and shows its use.
