@@ -72,3 +72,24 @@ Which collector suits a stable peer of such a pool, and does its protocol thread
 ## The third question
 
 It is the second again, with the trimmer left to the parallel collector, and with no goal for G1's pauses.
+
+One run of half the day had three stable peers with each collector. Each of 1,293,683 tasks got one right result, and shares were within 2.9%. It cost 151 core-hours.
+
+| For each peer | Pauses over 90 ms | Time paused: steady; at 8,000 starts a second | Protocol thread, steady | Optimising compiler, in 5 minutes | Memory |
+| --- | --- | --- | --- | --- | --- |
+| Parallel, in the second run | Four, of 200 to 370 ms | 1.1; 2.7% | 48 to 56% | 65 to 88 s | 960 to 1,020 MB |
+| **G1** | None | 0.4; 2.1% | 51 to 56% | 82 to 88 s | 770 to 870 MB |
+| ZGC | None | None | 49 to 59% | 80 to 98 s | 1,450 to 1,470 MB |
+| Shenandoah, generational | None | None | 51 to 60% | 112 to 178 s | 1,590 to 1,700 MB |
+
+ZGC cannot use the ahead-of-time cache, and all three of its peers were passed over at the first requests. G1 has no long pause and the least memory, so a stable peer with `--slots 0` now has it. Other peers keep the parallel collector, whose full collections are short in a small pool, and which finished more short tasks in the earlier trial.
+
+The waits of this run say little, as the hosts of two stable machines withheld up to half of their CPU, and a bare round trip had a p99 of 31 to 121 ms. The steady median and p99 were 33 and 236 ms, and 62 and 399 at 8,000 starts a second. After the zone's return they were 519 and 6,793.
+
+## The fourth question
+
+Does the design carry 10,000 workers, 1,000 busy lanes, 5,600 starts a second and ten million waiting tasks, on 15 stable peers? On one machine the peers alone took 24 cores, and the load was never stored. The smallest cluster gives four cores to each stable peer, and has 13 machines with up to 800 workers in one process, whose tasks are synthetic.
+
+## The fifth question
+
+It is the first again, on the code that all these led to, and with the whole day.
