@@ -75,3 +75,20 @@ So a live worker keeps its runs frozen until the pool says that they are no long
 The first check of the escrow failed on 8 of 200 seeds. It compared the escrow with the time until the peer *saw* a run end, and a paused peer sees that late. It now judges runs that are still open, and the check of each result covers the rest.
 
 A checker also excused a run that a stop had killed by the incarnation that started it, and not by its heir (seed 354). Two checks of the black box likewise took a result's peer for the only one that had held the run.
+
+## What a waiting task counts toward
+
+These details held when the manual was shortened for 0.9.0.
+
+Meanwhile the task reads as `running` with the cause `suspended`, and `squeue` gives the reason `NodeDown`. `allot why` says how long it will wait, and a cancel ends it at once. It keeps its place under its job's limit, so no later item passes it. It does not count toward its lane's cap. If other tasks fill that, it goes on when one of them ends, before any new one starts.
+
+A peer that stays out of touch cannot tell whether it is cut off or the pool is down, so it keeps its tasks suspended until the pool says that they are lost. An outage of the pool therefore costs them only time. To free a machine that will not get back in touch, stop its peer.
+
+No task waits for a peer that was stopped, or that is back without it, as from a reboot. The long tasks of a machine that has died do wait, so set `lost_after: 0` if your machines vanish more often than they return. Lowering it also frees the tasks that wait already.
+
+| Movement | When | Written by |
+| --- | --- | --- |
+| Park | As a reclaim, for a claim that has run for over a minute. What it is presumed to have used goes on to the root, which keeps that from all lanes and other shards. | The shard, in the record of that epoch |
+| Adopt | The worker is back with a parked run. The root gives the lane the run's past use, and that and 10 s for each slot go into escrow. | The shard, before the worker is told |
+
+A **parked** claim has no escrow and none of its lane's permits, and no result of the removed incarnation counts for it. The next incarnation on the same disk may ask to adopt it, and holds the run frozen, or its outcome unsent, until the answer. The log orders the adoption against a timeout and a cancel, and a restore refuses it. The adoption waits for permits and allowance, and holds up no other task. A parked or adopted claim may have started, so it is never given back as unstarted. `model/adopt.pml` checks these rules.

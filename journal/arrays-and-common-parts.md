@@ -39,3 +39,13 @@ At a million, the profile of the protocol threads is flat: admission has 21%, th
 Real peers ran arrays with secrets through a new pool key, a backup and restore, partial cancels, reruns and expiry. Each element got its own script and variables, and a last backup had no trace of them. An array of 90,000 was stored whole across the kill of a peer. `%1` kept its order across requests, and the folded lines were those of 0.8.0's `squeue`, which reads every element.
 
 Reading found one hole. A lane's limit on waiting bytes also bounded what a cancel writes, and it no longer did. Results hold a part again for each 512 KiB, so a million elements with a script of 240 KB counted as 100 MB, and their cancel would write about 80 GB. Each waiting task now counts its share of those copies, which is the square of the part's size over 512 KiB. Results that name the stored part would need no copies, at the cost given above.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+`Elements` checks, digests and seals an array's task once. After that its elements are tasks like any others, with a key and a row each.
+
+Whatever tasks in a row have alike, of their command, script, variables, input and tags, is their **common part**. A call to a shard and a block of results each hold it once, so they need nothing else to be read. A shard stores it under its digest, with a count of the unfinished tasks that have it, and deletes it with the last. Its secrets are sealed by then.
+
+A queue keeps a bit for each waiting item, for `squeue`. A new owner gets those back from the first listing that folds.

@@ -33,3 +33,21 @@ The first trim deleted nothing if two fell in one batch, because a scan still fi
 `AuditLogStoriesTest` cuts the power in the middle of 200 cancels, and requires the records to name exactly the cancelled tasks. On five real peers, `audit-log` passed once through a kill and a power cut, with 25 entries. The cost of a record to a cancel, which is two reads and two rows, was not timed.
 
 Signals, requeues, drains and backups write nothing, so they have no record. A record for a backup would be useful, as it reveals secrets.
+
+## The actions
+
+These details held when the manual was shortened for 0.9.0.
+
+| Actions | Subject | Kept |
+| --- | --- | --- |
+| `lane.add`, `lane.change`, `lane.remove`, `retention.change`, `token.create`, `token.revoke`, `token.replace`, `worker.revoke`, `peer.cordon`, `peer.uncordon`, `peer.restart`, `peer.stop`, `peer.drain`, `stop.cancel`, `disk.forget`, `pool.upgrade`, `pool.backup`, `pool.recover`, `pool.pause`, `pool.resume`, `shard.recover`, `restore.begin`, `restore.finish`, `restore.abandon` | The token, host, disk or shard | The last 100,000 |
+| `job.cancel`, `job.hold`, `job.release`, `job.priority`, `job.limit`, `job.close`, `job.rerun` | The job | The last 10,000 on each of a lane's shards, until a year passes without one |
+| `task.cancel`, `task.signal`, `task.requeue`, `task.exec` | The task | The same, counted apart |
+
+An entry is stored in the same write as its change, so neither exists without the other. It names the caller's token, `(admin)`, or `(operator)` for the pool key. Backups, drains, signals and requeues store nothing. From level 6 their entries follow a moment later, and are lost if the peer ends first, or cannot reach the shard for a minute. Reads and refused calls have no entry. One change lists at most 255 lanes and tokens, and counts the rest.
+
+## Snapshots and restores in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A change of the configuration carries its records in its decree. Shard 0 copies them to its rows, and takes them out of the configuration 32 at a time. While it is away, the configuration keeps the last 1,000.

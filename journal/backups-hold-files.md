@@ -50,3 +50,15 @@ A client of 0.8.0, or a program that saves pages as it described, counts on the 
 `test_backup_files.py` restores from both clients' backups after the disks and the store are destroyed. `BackupFilesTest` has the lease and the old hold, and `SweepModelTest` draws expiry and backups between a sweep's steps.
 
 On three real peers with a retention of 10 s, under about 20 tasks a second that each collected a file and printed 12 KB, seven backups in a row with a folder store and five with a mock of S3 all succeeded. A piped one then gave a waiting follower its files in an empty store. A pool of 0.8.0 kept its backup's input through a roll, and freed it after the first new backup.
+
+## A backup without some files
+
+These details held when the manual was shortened for 0.9.0.
+
+The command fails, and leaves no backup, if a shard or the store stays out of reach for its `--patience`. It also fails if the store has lost an object, and names it. If that cannot be mended, `--skip-lost` saves the rest. `--without-files` leaves out files and long output, and needs no store. Such a backup relies on the pool's store, which keeps a task's inputs for only a day after it ends.
+
+## Snapshots and restores in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+The peer that serves a page decodes it beside the protocol, and names the objects of its tasks, results and `KeptResults`. A set names its pieces, and a pin its sets, which are as much needed as it is. A set that is missing may have a stand-in. A row of over 4 MiB spans pages, so the peer remembers its start, and any other peer answers the next cursor with 410.

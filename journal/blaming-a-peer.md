@@ -16,3 +16,9 @@ Without the third rule, the sixth simulated job with a tenth of bad inputs still
 So the worker must now agree. It sees the job's tasks from all shards, and says so once 4 have failed in a row there, or 8 if the job has ever succeeded there.
 
 **Limit.** A broken peer that has failed fewer than 4 tasks of a job is avoided, but not named.
+
+## Tasks that take their peers down
+
+These details held when the manual was shortened for 0.9.0.
+
+If three peers in a row are lost within five minutes of taking a task, it waits 30 s before its next attempt, and twice as long after each further loss, up to about an hour.

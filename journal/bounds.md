@@ -28,3 +28,20 @@ and HTTP drops what does not fit. A call with no body is harmless to repeat.
 
 **What is left.** Sizes on the heap are estimates: a command of very many one-letter words takes about ten times its count. A job's cancel, a takeover and the metrics each look at all of a shard's claims in one step, which slots bound.
 Sockets on the peers' port that never finish a handshake are bounded only by its timeout.
+
+## Limits of requests and connections
+
+These details held when the manual was shortened for 0.9.0.
+
+The command, variables, script and input may have 256 KiB together. As Linux requires, one argument or variable must be under 128 KiB. A variable's name may have 4,096 characters. `PATH` may name 4,096 folders. Arguments, variables and paths must be UTF-8.
+
+| What | Limit | Beyond it |
+| --- | --- | --- |
+| A body | 16 MiB; 1,000,000 JSON tokens, 100 deep | 413; 400 |
+| One token's requests and unread replies on a peer | 64 MiB of large bodies (counting 50 bytes more for each string), 128 MiB of large replies and 64 MiB of small ones; twice that for all tokens | 503 |
+| One token's calls with no body or `wait` | 64 at once | They queue. |
+| One token's overlapping calls of the same `GET` without `wait`, on a peer | A twentieth of the time, but at least 20 in a row and 4 a second | They wait up to 250 ms, and share an answer. |
+| One connection | 32 pipelined requests; 2 minutes idle, or a minute or two in which a reply makes no progress | It is closed. |
+| A lane's waiting tasks | `max_waiting` tasks, and 1 KiB for each of those, but at least 1 GiB | 429 |
+| The tasks that a job lacks | 50,000, of 1,000 requests | They are only counted. If their request named no part, the job must be closed by hand. |
+| Names in a request's `after` that are not in their tasks' lanes | 1,000,000, divided by the lanes that the token sees | 400 |

@@ -128,3 +128,15 @@ Beside a flood in their own lane, the command line and the Python client of both
 - On the saturated cores a protocol thread ran for 45% of the time, and waited for a core for as long. Turns of 11 to 38 ms, and young collections of 25 to 60 ms, make up the wait. We did not try peers with cores to spare.
 - A worker's admissions, speeds and prices still take work for each of its tasks.
 - The checks of a token against a whole request are one step. A request that mixes lanes has the weight of its first task's lane.
+
+## Links and bulk work in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+Claims in transit are ahead of an urgent task at every hop. So an owner whose thread is over 85% busy lets each lane have only as many as end in 100 ms (`OwnCpu`).
+
+| Bulk work | Its line |
+| --- | --- |
+| Checking and sending large submissions | `SendLines`: one for each lane. A request that cannot begin within 0.5 s is refused. `Resends` finishes a lane's only request. |
+| Storing them | `Intake`: one for each lane, no faster than tasks finish if the loop is saturated. |
+| Questions for a worker's price | `PriceQuestions`: only the latest for each lane and shape. |

@@ -31,3 +31,9 @@ The price is that the hash of keys is now part of the interface, and is written 
 
 In 0.4.0, 29,000 tasks were accepted at 1,500 a second on 4,000 crowded peers. We profiled the simulator with 2,000 peers and 14,400 waking tasks. Placing took 3.6 s of CPU for 31,400 tasks, and more than half of that was walking the ring.
 With 1,000 peers, the first 8,000 placements took under three steps each. The last tasks of a lane that is due 90% of the pool were then sent and given back 30,000 times in 7 s, at some 700 steps each. So that cost comes at the end of a take-back, and does not explain a slow beginning. We changed nothing for it. On [4,000 peers](peak.md), a take-back of 27,600 slots has since taken 20 s, against a target of 10.
+
+## The header
+
+These details held when the manual was shortened for 0.9.0.
+
+The reply to a single task may name its shard's owner, as in `Allot-Owner: 2/4 https://host7:7401`. To save a network hop, the clients then send host7 that lane's tasks whose key's hash is 2 modulo 4. The hash is the signed 32-bit MurmurHash3 of the key in UTF-16LE.

@@ -41,3 +41,11 @@ Plain data goes through `marshal`, so only objects are walked in Python. Each ou
 It is in one pickle with the function, so that both have the same globals. The calls of a chunk then share the loaded function. To load it anew for each would either lose what was set up, or run the initializer twice on one module. A call with another pickle starts another task.
 
 **Tests.** `test_changed_modules.py`, `test_initializer.py`, `test_own_modules.py`.
+
+## What the check lets through, and what it costs
+
+These details held when the manual was shortened for 0.9.0.
+
+A change is let through if the initializer's code may make it too: if it assigns that global, uses that object, or gets the module in `initargs`. It must then really make it. If it raises, the calls fail with `task_failed`.
+
+A cache does not count as changed if the call's own code fills it on demand, from no variable of the environment, random number or changed setting, and nothing else changes what it holds. The client reads that from the text of your script or notebook and of your modules. If a harmless cache or counter is refused, have the initializer fill it, or give it that module. The check reads each global that the call reaches at every `submit`, and once for a `map`. That takes about 5 ms for a dict of 100,000 numbers, 40 ms for an array of 100 MB, and seconds for a package of hundreds of modules, which you should rather install. Some state is never seen.

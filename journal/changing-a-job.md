@@ -59,3 +59,25 @@ The plug-in first looks for an element as `12_3`, which Slurm never prints in th
 Now a listing that tells jobs apart only by raw ids has one more line for each array, with its id and the state of its record. That line never starts, so sums of time stay right. Snakemake so hears of an array when all of it has ended, and takes every element for failed if one has. That is coarser than the special case, and safer than on Slurm. Snakemake itself was not run again; the paragraph below is from before.
 
 Snakemake 9.27.2 was run from its source, with plug-in 2.8.2, on four peers with host names of their own. It came through a failure, a kill for memory, a time limit and a dead peer. It retries a rule inside the step as well, so a job that fails once can still succeed. In an array, every element looks for the first one's output, so all fail if that does. Both are its own doing.
+
+## Edge cases of holds and new limits
+
+These details held when the manual was shortened for 0.9.0.
+
+`job hold` keeps a job's waiting tasks from starting, and also its retries and the tasks that it gains later. Running tasks go on. `--hold` holds only the tasks that it sends, and `job release` lifts both kinds of hold. Sending a task again does not hold it again. Held tasks leave their lane's share to others, and count toward its `max_waiting`.
+
+`job set --time-limit 4h` replaces the time limit of its waiting, running and later tasks, up to their lane's limit, and 0 leaves only the lane's. The time counts from each task's start, so one that has had longer ends at once. A warning signal moves with the limit. A worker that is out of reach keeps the old limit until it is back, and a task that was already told to end still ends.
+
+`job set --max-running 20` replaces the job's limit, and 0 lifts it. Tasks that a peer already has go on, and no more start until fewer than 20 run. Tasks that were sent with no limit start in no fixed order.
+
+`job hold`, `job release` and `job set` also act on the job's reruns. A rerun that is made later has its tasks' own priorities and limits, and no hold unless `--followers` brought it along.
+
+A task with `"hold": true` waits until its job is released, and one with `begin_at_ms` until that time. A resend is not compared in these two fields, and changes neither. A job counts its `held` tasks among the `waiting`.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A shard keeps the control in a row even if it has no task of the job, and gives it to each queue that it opens or loads. A request also carries the control to shards that the lane has gained since. A queue that was sent held bears the number of that moment, and only a later release lifts it. A queue with a begin time is listed in a row under that time.
+
+A control also has the job's changed limits. A queue joins or leaves its job's permits as it takes the control, and its shard gives back those that no running task holds. So does a shard whose issuer answers that the job is over its limit. A time limit reaches a worker in a `Check`, with the control's number, and the owner repeats that until the worker's progress names the number.

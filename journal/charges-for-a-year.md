@@ -36,3 +36,11 @@ One shard's year for 63 lanes, which is its part of 1,000, was read from an in-m
 So 1,000 lanes on 4 shards each keep at most about 1 GB before replication and compression, with job names of 16 characters. A peer that owns 16 such shards needs seconds for a report, which is more than an ordinary call waits, so this call allows 15 s more. No real pool has been aged by a year.
 
 On four real peers, one day of a million tasks in 1,000 lanes took 65 ms by lane and 95 ms by job. The sums still came to 1,000,000 tasks after all four peers had been killed.
+
+## How exact the sums are
+
+These details held when the manual was shortened for 0.9.0.
+
+Sums by lane and submitter are exact. By job, the row `(other)` holds tasks of no job. If a lane has over 100 jobs in a day or a month, that row also holds parts of the smallest, so a job's own row may lack up to a hundredth of its lane's charges.
+
+If a shard is out of reach, `usage` names it and exits with 1, and CSV of charges has no rows.

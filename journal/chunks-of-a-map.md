@@ -42,3 +42,17 @@ On two busy cores, as medians of three, in calls a second:
 The second row is one run. Uneven calls pay for being handed back. With 600 calls of Pareto's times and a floor of 0.33 s, allot took 1.0 s, Ray 0.8 and a local pool 0.43. With two calls of 2 s at the end, it took 3.4 and 4.3 s, Ray 2.4 and a local pool 2.05.
 
 While three peers were killed and three paused, 3,600 uneven calls by `map` and 420 by `submit`, in two lanes, all gave the right values.
+
+## The size of a chunk
+
+These details held when the manual was shortened for 0.9.0.
+
+`submit` makes a task of each call. `map` puts short calls together in **chunks**, and makes a task of each chunk. Each call still has its own outcome, and its own copy of the function, the globals and the arguments. A chunk begins no further call after 0.2 s, or up to 5 s if it was slow to start. Your program sends the rest again in smaller chunks, so long calls soon have a task each, and hold up no other call's value. If your program dies before that, the job stays open.
+
+The calls of a chunk share a process, as those of a local pool's worker do. So they share imported modules, the working folder, a log and a charge. That process has one thread of allot's own. If that process is killed, as for lack of memory, they all fail. With an `initializer`, they also share the function and the globals that it has set up.
+
+| To get | Give |
+| --- | --- |
+| A task and a process for each call | `chunksize=1`. That is the default if the request has `time_limit_ms`, `retries`, `at_most_once` or `after_each`. |
+
+`n_jobs=-1` stands for the pool's slots, and is the default. With `n_jobs=1`, joblib makes the calls in your own process. More than 250 KB of data needs a file store or a `shared_folder`. Numerical libraries get a thread for each of a task's slots. Calls that use a global random generator are not batched unless you give `batch_size`, so a seeded run repeats.

@@ -32,3 +32,11 @@ is a scheduler tick. One thread for each peer now watches all calls.
 
 Timing the clients left 1.4 million results in a pool, and then `allot results --job` listed none of a job's 300 tasks, with exit code 0. A page gave up after 3 s of
 passing over other jobs' results and came back empty, which means caught up. No test had had that many results in front of a job.
+
+## When a client moves
+
+These details held when the manual was shortened for 0.9.0.
+
+`submit` takes any number of tasks, and sends them in batches. A client resends what was not stored. It keeps to one URL, and moves to another when that peer fails, reports that it is slow, or is silent. That takes about 0.15 s if its calls have been quick and another peer answers, and otherwise up to 1.3 s. Changes to lanes and tokens wait longer for a stalled peer, because it would still carry them out when it wakes.
+
+A proxy or load balancer before the peers must allow requests of 16 MiB, as by `client_max_body_size 16m` in nginx. Its 413 fails the call at once with `too_large`. So does any other status from 400 to 499 that repeating cannot mend, with the code `unauthorized`, `forbidden` or `invalid`.

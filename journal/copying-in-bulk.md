@@ -58,3 +58,9 @@ Six peers in three zones then kept 300,000 tasks and ran 550 a second, on the sa
 | A kill, and 300 s | 178 MB | 425 MB | 54 and 53 MB |
 
 The views came to rest 35, 54 and 81 s after the returns. After both kills the peer was suspected 3 s after its admission, and then relieved for stalling. We did not separate a cold JVM on full cores from the writing of its patches, which go to the store as one write of up to 48 MiB.
+
+## Replication in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+History comes in pieces of 128 KiB, which the source reads from a snapshot beside its loop. The receiver leaves out the rows that later batches have touched. A peer has up to eight pieces under way, and fewer when one takes over 20 ms to arrive and be synced.

@@ -125,3 +125,11 @@ CPU time now comes from the cgroup's `cpu.stat`. Only a task that is not preferr
 ## Peers that share cores
 
 At first each had a parent group of the same weight, so a full-speed task was only level with a neighbour's slowed one. They [now share one](bugs/borrower-takes-a-neighbours-cpu.md).
+
+## Peers that share cores
+
+These details held when the manual was shortened for 0.9.0.
+
+Each task has a CPU cgroup that is weighted by its slots and speed. All tasks together weigh little and run at nice 19, so the peer answers promptly even with a slot for every core. Other programs in the peer's cgroup also come before tasks. Use `CPUWeight=` to weigh the unit against other services.
+
+Under cgroup v1, peers that have the same cores and key file, as under `allot up`, weigh their tasks together as one peer would. The kernel applies weights within each core, so two borrowers of one speed can get quite different parts of the CPU.

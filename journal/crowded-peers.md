@@ -71,3 +71,14 @@ These are seeds 80001 to 80526, with the usual 64 shards. No rule was changed fo
 Three of the first five long pauses are new. All three workloads have wide tasks that grow, so we suspect [the rule for their memory](expected-memory.md), but did not trace them. The likeliest gap is that a lane within its share may still take memory that a growing wide task is expected to need.
 
 Of the files in `workloads/`, 49 ran, 30 of them before the last change for small lanes that are ahead. Only `own-mix`, by the stricter reading, and the two `whole-machine-wait` files still have a violation. 0.6.0 is further off on `own-mix`, but the twin passes it. In `take-back` the p99 start wait is 175 ms, where an earlier run had at most 22 ms; we did not trace that. The large-pool mixes, `stale-demand` and the other large files were not run.
+
+## The finer rules, with their stories
+
+These details held when the manual was shortened for 0.9.0.
+
+| Rule | Story |
+| --- | --- |
+| A borrower keeps a tenth of its slots if its lane pays for that, except beside a lane whose recent tasks there all took under a second, or beside wide or labelled tasks whose lane is far behind. It keeps its tenth when its lane shrinks to its sure share. | `Floor`, `UnevenLenders`, `PeerRoomTest` |
+| A lane's tasks that cannot be slowed spend the same share, and are paid before its floors once the lane is 16 s ahead. | `Floor`, `ShortLane` |
+| Where a lane cannot pay for its floors, each task keeps a fiftieth of its speed, and the rest goes to the oldest on that peer. | `CrowdedPeersTest` |
+| A wide task that may be slowed needs room only for the most that others of its lane and shape have held, and for any one task beside it to reach its limit. Otherwise, and always within the sure share, a task whose limit is a whole peer's memory waits until no command runs there. | `PeerRoomTest`, `CrowdedPeersTest` |

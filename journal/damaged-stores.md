@@ -33,3 +33,10 @@ Starting the scrub beside the read-only opening was a mistake: it sometimes foun
 Any exception halted the peer, the shard moved, and the next owner halted too. Now the shard's log stops taking appends and the shard is loaded again in a new term, after a pause that doubles.
 Nothing half done can reach a disk, since a batch is appended whole or not at all. Loading it again in the same term would be quicker, but claims are numbered by term.
 The view carries only the exception's class, because every team reads `status`. The simulator still throws, unless a story says that it planted the error.
+
+## Three damaged stores
+
+These details held when the manual was shortened for 0.9.0.
+
+- If the ends of their logs are torn, as when disks that only pretend to sync lose power together, start every peer and run `allot recover --all-shards`. Tasks that were accepted in the last moment are lost, and those that finished in it run again.
+- If their tables are damaged, the shard can only start empty. If the cause can be undone, such as a failing controller, first stop each peer and move `damaged/1` back to `store`.

@@ -81,3 +81,28 @@ Two findings of the design review were in the same code:
 - Seats that older releases stored have no node id until their disk has joined once. A disk that is lost during the upgrade itself therefore needs `allot forget`. Going by the address there was one of the ways to lose tasks.
 - A copy that was made before the upgrade has no node id, so it does not wait. It stays out if it finds its original running.
 - A restart makes one more handshake, with itself. If its own address cannot be reached from inside, it waits 3 s.
+
+## Changing a node id
+
+These details held when the manual was shortened for 0.9.0.
+
+By default the node id is made from a random file, `~/.local/state/allot-node-id` (or under `XDG_STATE_HOME`), the machine's own ids, and the folder's path. The folder notes where that file is, so it does not matter how the peer is started later. The id changes if the folder is moved, the file is lost, or the machine is installed anew.
+
+**If a folder moves by design**, as a container's volume does, give its peer `--node-id NAME`, such as the pod's name in a StatefulSet. That name alone is then the node id. Give no two peers the same one, and end a peer before you start its successor. A peer that finds another running with its node id or disk id stays out until it is restarted. To add or change `--node-id` later, treat the folder as moved.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A **node id** is kept outside the folder, and the folder records the one under which it was last used. Under any other it neither votes nor answers, until an operator says that it has moved, or refounds it. Nor does a stable peer whose files are copies. Refounding changes the pool's id. Every message bears that id, and only a knock, a search for a view and their refusal pass between two pools. An empty folder has no pool id, so it takes a view only from a peer that has answered its knock, or if the view lists its disk, or while it runs `allot init` or `allot recover`. A forced recovery takes in an empty folder only if that is a seed or has knocked.
+
+An address only says where to dial. Two members may have the same one, and a dead one is then removed for its silence like any other. If both run, their statuses say so, and ballots reach each by its own link.
+
+Before a starting peer votes or applies, it calls the address of each member that has its disk id, node id or address (`Incumbents`).
+
+| What it finds | What follows |
+| --- | --- |
+| A running peer with its disk id or node id | It stays out until it is restarted. |
+| Another peer at its own address | It stays out while that lasts. |
+| A refusal, itself, or another peer elsewhere | That member has ended. The peer replaces it at once if it has its disk, or an empty folder under its node id. |
+| Silence for 3 s | That member may be only cut off. With its disk, the peer replaces it once it is a suspect, or at once if a restarted voter proposes. With an empty folder, the peer waits for its removal. |

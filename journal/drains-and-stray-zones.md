@@ -32,3 +32,9 @@ Only the operator knows whether a small zone is meant. Two peers with the same n
 The penalty depends only on the peer's own load, so each move still lowers a sum and the planner comes to rest. In a pool with no zones it rises with the load, and changes no choice.
 
 What it costs: a pool that left its main site unnamed and named only a second one had two seats in each, and now gets seats by load. It must name both. Three named zones of two peers each beside one of thousands still hold three seats of every shard. Voters are drawn as before, with "no zone" as one zone.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A draining peer gives up its seat when its drain begins, as it may vanish before its tasks end. It keeps the seat only for as long as the other voters that are up would not be a majority with one to spare, and takes one again only if there would be fewer than three.

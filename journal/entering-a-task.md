@@ -82,3 +82,19 @@ Also tried by script on that pool: bash with job control, `top`, `pdb` and a res
 6. Python has the fields of a task's use, but no `exec`, and its benchmark has no row for that.
 7. The simulator has no processes, so the swarm never draws an entry. `DrawnEntriesTest` draws them on real ones. Pure cgroup v2, ARM64, GPUs and an entry into a fork server were not tried.
 8. Cells share the host's `/dev/pts`. An instance for each cell would keep tasks of one account from each other's terminals.
+
+## Limits of a command inside a task
+
+These details held when the manual was shortened for 0.9.0.
+
+`allot signal USR1 ID` signals a running task. `--warn-signal USR1 --warn-before 5m` has its peer do so 5 minutes before its time limit, or half way if the limit is no longer than that. A suspended task gets the signal when it goes on. `--to` and `--warn-to` choose the processes:
+
+`allot requeue ID` stops a task that was sent with `--requeueable`, as a cancel would, and lets it start again under the same id. So a task that has a token can save its work at the warning, and then requeue itself. The stopped attempt is charged, and counts against `--retries`. A task cannot be requeued from its 1,000th attempt on.
+
+The command has the task's account, variables, working folder, image and devices, and sees its processes. It gets your input and your SIGINT, SIGTERM, SIGHUP and SIGUSR1. `allot exec` exits with its code, or with 125 if it could not be started or its task ended first.
+
+- **It is part of the task.** It is slowed, suspended and signalled with the task, and counts toward the task's limits. So a command that passes the memory limit fails the task.
+- **It leaves nothing.** What it has started is killed when it ends. It is killed when the task ends, when its connection breaks, or after 60 s with no sign of its client. So it also ends if the peer that you called stops.
+- **It can read the task's secrets.** So it takes the token that sent the task, another token with the same account, or the admin's. It ends within 5 s of its token. The audit log has its words before it starts.
+
+A task takes as many such commands at once as it has slots, and 64 more.

@@ -75,3 +75,26 @@ Half of the swarm's crowded trials now have preemptible tasks, some of which ign
 - Keeping long GPU tasks off the machines that a wide lane has lately used. A machine that was cleared seconds ago costs almost nothing to clear again, so this is the likeliest way to meet both targets.
 - Packing tasks that are not preemptible together, as one of them pins a machine.
 - Remembering cheap peers in a large pool, where a search sees only 32 at a time.
+
+## The exact causes and limits
+
+These details held when the manual was shortened for 0.9.0.
+
+| Cause | When |
+| --- | --- |
+| Another lane's task fits on no peer. That lane asks for no more than its sure share or has under half its due, and the task is within that due. | After about a second. |
+| The same, for any other lane that is under its due. | Once that lane is 5 s behind, and has gone without as much slot-time as the eviction would throw away. The victim's lane keeps all of its due. |
+| The lane is over its due, and fills a cap that another lane needs. | After about 2 s, down to its due. |
+| The lane is over its due while another has a backlog, and its commands lose nothing by being slowed, as they sleep or wait. | After a few seconds, down to its due, on peers that the other lane's tasks fit. |
+
+The lane in need compares up to 32 peers at a time, and clears the one on which the least work is lost. There the youngest tasks go first. One task that is not preemptible can keep a whole peer from being cleared. A lane that has GPU peers on standby waits up to a minute for one of them, if an eviction would lose over four times the slot-time that it should save. A lane's priorities evict none of its own tasks.
+
+Tasks that have run for long cost more than a lane can save up. So a lane that has any budget left can be **overdrawn**, for all but the second cause above. For the next 20 s, what it holds beyond its due may be evicted whatever that costs. If it is within 5% of its due, a task that fits nowhere first waits a minute for room to come free. It is then spared until its budget has paid for that, and other lanes wait for its tasks to end. A lane that loses a tenth of its slots after ten minutes of work is spared for about an hour.
+
+Other lanes know these figures by gossip, so two that evict in the same half second can pass a limit by a few tasks.
+
+## How deciders keep their work small
+
+These details held when the manual was shortened for 0.9.0.
+
+**By evicting.** To a bid that is blocked, a peer's price also lists its preemptible runs, and what each would free. The decider picks the victims by what their lanes gossip of their budgets. The worker reserves itself for that bid, and only then stops them. The victim's shard records the attempt as free, and stores the lost work, so a budget outlasts its decider. The refund goes to the shard's root and not into the lane's lag. A lane that must give up room under a cap, or commands that outrun their speeds, is brought down to its due by its own decider.

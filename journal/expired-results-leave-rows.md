@@ -38,3 +38,11 @@ We expected to delete pins. A failed taker can be rerun after its job's record h
 ## Checks
 
 `KeptResultsSwarmTest` draws jobs, followers, faults and a restore, and compares the rows with each job's successes. It found that [a restore made the home forget a taker](bugs/restored-taker-lost-its-job.md), in 3 of 60 seeds. After that mend 120 seeds pass. It also draws jobs that outlast their results. Its first seed catches four planted bugs, in which rows go early or stay.
+
+## Pins, sweeps and bounds in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+When `Expiry` deletes a job's successes, it writes their items and sets to `KeptResults` in the same batch. Those rows go with the job's counts, or once they are an eighth of the retention old and the job's home answers `Letter.MayDrop`, which it does only if nothing follows the job and it is not sealed. So they need no store, and go back in time with their shard. A worker finds the job and its reruns by their ids, and lists their results and then those rows. It compares what it finds with their records' counts of successes, and fails the task rather than give it a part.
+
+Pins serve four cases that the rows do not. A taker that comes after results have expired may be too late for their rows, so it is accepted only with a pin. A failed taker may be rerun after the rows have gone, so each sweep pins the jobs that have takers. A task from level 5 does not keep its job. Before level 7 there are no rows, so each peer that keeps shard 0 holds pins on its own disk while the store is away, and a sweeper that finds one missing deletes nothing in that lane for up to a day.

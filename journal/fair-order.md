@@ -124,3 +124,16 @@ What those lanes left was spread badly, with a few small lanes at one and a half
 
 New permits were minted at one shard and could start a task there while others still ran more than the new cap. A lane capped at 6 ran 7 just after being lowered to 5; the black-box check found it by hand.
 Nothing now starts under a changed cap until every shard in reach reports that its running tasks are covered.
+
+## The finer rules, with their stories
+
+These details held when the manual was shortened for 0.9.0.
+
+| Rule | Story |
+| --- | --- |
+| For tasks that fit only some peers, the sure share is the same fraction of those peers, or of their devices if those run out first. | `Scarcity`, `GpuPool` |
+| GPU or labelled tasks that plain ones pass use what other lanes leave. One of them goes first when none has started for ten minutes. | `PassedTask` |
+| Lag that all backlogs have in common, as after a stall, fades in about 10 s. | `ShortLane` |
+| A lane that is due under 2 slots, holds eight times its due, or has tasks that cannot be slowed, can be 24 s ahead. One that is due under a slot can also be 24 s behind. | `SmallTeams`, `Share` |
+| A lane at its due starts beside one that is 4 s ahead, up to a tenth more than it can pay for. | `ShortLane` |
+| Where slots change hands often, a lane that is only a little short waits 1.5 s for one before it slows others, unless it is 2 s behind them. | None. It acts in large, busy pools, and [stays for now](five-rules-that-stay.md). |

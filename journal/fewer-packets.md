@@ -40,3 +40,9 @@ With shared commits, a story of 400 starts a second takes under 3 parcels for ea
 ## What is left
 
 A submission still takes a commit of its own, and each commit goes to all five seats at once. Each run takes a relayed top-up every 23 s, and four in its first 20 s. At high rates the work for each task leads: admitting, recording and encoding.
+
+## Links and bulk work in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+4. `Shard.flush` appends all this as one batch. On a busy owner, a backlog's claims and results [wait up to 25 ms](fewer-packets.md) for others. When three disks have synced it, the client hears `accepted` and the peer gets its orders. A peer that did not ask for the task has a notice meanwhile, and prepares the command. If it does not answer within four round trips of the commit, or 25 ms if that is longer, the task goes elsewhere. An owner that loses the shard meanwhile tells the next one which orders never left.

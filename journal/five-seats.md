@@ -47,3 +47,15 @@ The trial is `FixedGroupFigures` in 55488e6c. It compares tables, and no pool ra
 | At most 13 groups | the same | 9.4%; 9.4%; 3.1 | 10%; 10%; 3.2 |
 
 Groups make the event rarer and larger, and the expected number of stopped shards stays about the same. In a large pool they gain only by putting five shards on each of 65 peers. A site gets part of that by keeping few peers stable, so the planner stays as it is. The gain for a few dozen stable peers is real, and worth building if three disks are ever lost together.
+
+## Adding a third zone
+
+These details held when the manual was shortened for 0.9.0.
+
+The pool works through the loss of a zone if it has stable peers in three zones or more, and no zone has half of them. With two or more in each, a slow zone delays no write either. Shards in exactly three zones then have five copies in place of four, which takes a quarter more disk.
+
+1. Find two machines that share neither power nor network with the two zones. Each will hold half of the shards, so give them disks that sync quickly. Keep them within a few milliseconds, as they will own some shards.
+
+2. Start a stable peer on each, with `--zone third --slots 0`.
+
+3. Keep the numbers of stable peers in the two large zones within one of each other, or both over 30. Start any more with `--worker-only`.

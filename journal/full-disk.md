@@ -64,3 +64,25 @@ A test writes 80 MB through the 32 MiB, with restarts. On three real peers with 
 So the files keep 1 MiB of room, where they kept 32 KiB, and a change that needs more is refused before it is proposed. The refusal rests on the view's list of full disks, so a disk that fills in that very moment can still stall the pool until there is room.
 
 **The language.** Java and RocksDB pass on an error's words and not always its number, and `LANGUAGE` changes the words. Setting the environment would have reached the tasks too, so the peer sets its own message locale to C.
+
+## Margins, the reserve and scratch space
+
+These details held when the manual was shortened for 0.9.0.
+
+Tasks may use whatever the peer's disk has free, except for a part that is kept for the peer: with 100 GiB free, they may write 96 GiB together. Beyond that, the task with the most for each slot fails. Files outside the scratch folder are not limited.
+
+A task that fails with `No space left on device` goes to another peer at no charge, if its peer can tell that others filled the disk. So does one that runs out of scratch space on a disk that was nearly full when it began. Otherwise it has failed, and its `reason` says if the disk was full.
+
+| Option | Default |
+| --- | --- |
+| `--slot-scratch` | No fixed limit. Space is watched and not reserved, so a fast writer can briefly exceed a limit. A path of over about 16,000 bytes cannot be measured, so its task fails if space is limited or short. |
+
+A peer wants a **margin** of free space: a tenth of the disk, but at least 64 MiB and at most 1 GiB, or 2 GiB once the store is large. Below the margin, it hands its shards to peers that have room, and `allot status` names its disk.
+
+If no other peer can take them, those shards refuse new tasks. Below half the margin, they also stop starting tasks. Cancelling, reading and recording the results of running tasks still work on a completely full disk, because the store then writes to `store/RESERVE`, a file of 32 MiB that it made beforehand. **Never delete that file or `store/REDO`**, as they may hold the latest writes. If the reserve fills too, running tasks are suspended until there is room, and `allot status` says so. A change that would leave more than about 5,000 lanes is refused meanwhile.
+
+Free some space or add a peer, and the pool goes on by itself. If the store itself has filled the disk, cancel what you do not need and shorten the retention. Both take some room before they give any back, so they proceed slowly, and cancelled tasks count as waiting for a while.
+
+The reserve does not help on a copy-on-write file system such as btrfs or ZFS, so keep other writers off such a disk. The same holds after a snapshot or a reflink copy of a running peer's folder, until that peer restarts.
+
+A disk that runs out of inodes is full too. Each free inode counts for the disk's size divided by its number of inodes. That is kept between 64 KiB and 4 MiB, and is less on a disk under 20 GiB.

@@ -36,3 +36,11 @@ On other seeds, the first change alone left 1.3 to 3.3% of the one-GPU machines 
 ## A wrong guess
 
 Every wait first seemed to take 9 s, which we put down to the grace of evicted tasks. The same wait appeared with no preemptible task. Our script had not subtracted the time at which the load began.
+
+## What a task can open
+
+These details held when the manual was shortened for 0.9.0.
+
+A peer that was started with `--device gpu=0,1,2,3` has four GPUs, and `allot peers` shows them. A task with `--device gpu=2` gets two that no other task has, and finds them in `CUDA_VISIBLE_DEVICES`. Other kinds work alike: `fpga` is named in `ALLOT_DEVICES_FPGA`. On such a peer, a task that asks for no GPU has an empty `CUDA_VISIBLE_DEVICES`, and cannot open `/dev/nvidia0` and the like. A peer gives out no GPU until a task can open their device files, and the status says so. It skips that check if its tasks may run as several accounts.
+
+A root peer with cgroup v2 also keeps a task from the NVIDIA GPUs that it was not given. CUDA then counts the task's own from 0, as under Slurm, so use `ALLOT_DEVICES_GPU` to tell tasks apart. On a host with GPUs of several models, this needs their UUIDs in `--device`, as `nvidia-smi -L` shows them. allot does not fence MIG instances or other makers' devices.

@@ -58,3 +58,40 @@ The image's name stands in for `near`, so its tasks start from one point of the 
 ## Checks
 
 `images` passed on five peers with Debian's registry and a password. `map-reduce-in-an-image` gave every total right, with three workers destroyed and four tasks run again. The first was run twice, and the second once. An ordinary user's pool and the `Executor` were tried by hand. [A later trial](trying-images.md) covers more.
+
+## Edge cases of tags, pulls and the cache
+
+These details held when the manual was shortened for 0.9.0.
+
+| `--image` | Meaning |
+| --- | --- |
+| `oci:DIR[:TAG]` | An OCI layout on your machine, as `skopeo copy` writes it. It travels through the file store, like a folder that you send. It must hold all its blobs, as no URL in it is fetched. |
+
+A job keeps the digest that its first tasks got, for as long as the pool keeps the job. A lane that joins it gets the same, if its request also names a lane that has one. So **use a new job name to get a tag's new image**. A task that is sent again after the tag has moved is a duplicate, and does not run again.
+
+Give a digest yourself if several jobs must agree, if one has over 16 tags, which is refused, or if you do not trust your lane's other senders. A digest also saves a call to the registry, which helps if you send many tasks one by one.
+
+- The image is read-only. Any account can read all of its files, and set-user-id bits and device files have no effect.
+- `/tmp` and `/var/tmp` are one empty folder, which counts as scratch space.
+- `/proc`, `/sys`, `/dev`, `/etc/hosts` and `/etc/resolv.conf` are those of any other task. Its account is added to `/etc/passwd` and `/etc/group`.
+
+`--mount SRC:DST` shows a file or folder of the peer at `DST`, and `SRC:DST:ro` makes it read-only. A task takes up to 32. `SRC` is opened with the task's own rights, and hidden paths inside it stay hidden. A GPU's driver libraries must be in the image, or be mounted.
+
+| If | Then |
+| --- | --- |
+| A tag is missing, or the lane may not pull it | The request is refused with the registry's words. |
+| The registry is down when a tag is new to its job, or one of the lane's shards is | The request is refused as `unavailable`, which clients retry. |
+| The registry is down when a peer pulls | The task keeps its slot, and the peer tries for ten minutes from the first failure. Cached images need no registry, once the lane's credentials have been checked on that peer. |
+| A digest is missing or forbidden, or the image is damaged, too large, for another architecture or has a layer at a foreign URL | The task fails with exit code 126 and the cause. It runs again only by its `--retries`. |
+| A pull would leave less than a fifth of the disk, or 4 GiB if that is less | The peer drops its unused images, and repeats in turn the pulls that were under way together. If that does not help, the task goes to another peer. It fails instead if the images in use exceed `--image-cache`, and its lane holds the most of them. |
+| No peer can run images | The task waits, and `allot why` says so. |
+
+| Option | Meaning |
+| --- | --- |
+| `--registry-auth [LANE=]FILE` | The credentials of that lane and those under it, or of all lanes. The nearest one counts, and any other lane pulls anonymously. Give every peer the same. The file is hidden from tasks, and is read anew for each call. |
+
+Lanes share a cached image only after the registry has shown it to each one's credentials. A peer remembers that for as long as it keeps the image.
+
+The lane that holds the most of the cache loses its oldest image first, and a restart empties the cache. Images of running tasks stay even beyond its size. While an image is unpacked, it must fit together with its compressed layers.
+
+Peers ask any registry that a task names. skopeo follows the host's `/etc/containers`, where you can block registries, add mirrors and certificates, and require signatures. A tag's image must be signed for that tag, as if skopeo had pulled the tag itself, so two tags of one digest are cached apart. The logins of the peer's own user are never used, but a credential helper in `registries.conf` serves every lane.

@@ -34,3 +34,17 @@ A value may hold commas, so splitting would break `CUDA_VISIBLE_DEVICES=0,1` and
 **Limits.** Only the text that is sent is read. A script on shared storage, or one that the sent script calls, is not. The lists of names are not complete.
 
 **Tests.** `OtherToolsTest`, and the settings in `JobSourcesTest`.
+
+## What a list of commands may hold
+
+These details held when the manual was shortened for 0.9.0.
+
+Comments are skipped, and a command goes on over as many lines as it does in bash. A syntax error is refused, as is a quote, loop or here-document of over 200 lines. A command that ends in `&` is waited for. Other background work has only the task's grace period, so end such a command with `wait`.
+
+Each command has a shell of its own, and they run in any order. So `submit` refuses a line whose only use is to act on other lines:
+
+- A setting that nothing on its own line uses, such as a `cd`, `source`, variable, function, `trap`, `module load` or `conda activate`. Put it on each line that needs it.
+- A `wait` that has more commands after it. Send the list as two jobs, the second after the first.
+- A `#DISBATCH` line.
+
+An `exit` line ends only its own task, and `submit` warns of that.

@@ -34,3 +34,11 @@ Real peers on 6 cores of a 32-core machine with a load average of 37 to 70, one 
 The table counts the attempts that gave results. A million tasks that sleep 0 ms took 60 s from the first byte to the last result with `%200`, and
 48 s with no limit on 1,500 slots. With 998 lanes, each with 1,000 tasks of 2 s at `%1` and a link after them, 466 tasks ended each second, of 499
 that could. Permits and waits took 8% of the samples of a peer's loop.
+
+## Edge cases of limits and their order
+
+These details held when the manual was shortened for 0.9.0.
+
+A job's limit counts a task that waits for its silent peer, but nothing else that a removed peer may still be running. While the lane's first shard is out of reach, its limited jobs start no more tasks after at most 10 s.
+
+A limited job's tasks get their turns by priority and then by item, if they were sent in that order. So the job waits while a shard that has its record or its next items is out of reach. If a request is stored only in part, the job waits at the first missing item until that is sent again or the job is closed. It passes an item that is in conflict, fits no peer, or waits for something which the later ones do not. A rerun keeps the order for up to 10,000 tasks, or 20 MB of requests and results. A larger one is refused if the limit is 1. Tasks with no item, or with `after_each`, start in any order. The order holds for 1,000 unfinished limited jobs on each shard, and from level 7.

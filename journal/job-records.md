@@ -76,3 +76,55 @@ We also rejected marking every job as unknown after a forced recovery of its sha
 ## Limited jobs
 
 Tasks that no peer could take held their job's permits for 10 s at a time. A shard now asks for none for a shape that no peer fits. Forty tasks of 0.5 s, four at a time beside forty blocked ones, took 6 s. We did not shorten the lease of an unused permit, as a wide task needs its permit while it gathers room. So tasks that wait for busy GPUs still hold places for up to 10 s.
+
+## Edge cases of reruns
+
+These details held when the manual was shortened for 0.9.0.
+
+`allot job rerun JOB` has the pool repeat the job's failed tasks, as the job `JOB.rerun-1`. `--state failed,cancelled,lost` takes all that did not succeed. The job must have ended and be whole, and those tasks must not have expired. The command is safe to repeat.
+
+`--memory`, `--slots` and `--time-limit` give the tasks new limits. A rerun that has been sent cannot change them, so to raise them again, rerun `JOB.rerun-1`.
+
+`--after` replaces the jobs in a task's own `--after`, and leaves its other waits. If the task had no `--after`, or was cancelled for its item, it replaces them all. If it names only reruns of the task's jobs, the waits stay as they were.
+
+A rerun **mends** the job if it repeats every task that did not succeed, in one step or several, and has its default name. The job then succeeds when the rerun does. Such a rerun takes no other task.
+
+A task runs again under the account that it had, so another account's token is refused. The admin's rerun counts as the first submitter's.
+
+`POST /v1/jobs/rerun` takes `lane` and `job`, and makes the job `NAME.rerun-1` of the failed tasks. `states`, `as` and `after` choose other tasks, another name and other jobs to wait for. The job must be whole and have no unfinished task, and the tasks must not have expired; otherwise the answer is 409. Each task runs under the account that it had, with the key `NAME.rerun-1:ID`.
+
+`memory_mb`, `slots` and `time_limit_ms` replace those of the tasks. `"followers": true` also reruns what was cancelled behind the job, and the last answer lists those reruns. Its `left_out` names the followers that could not be rerun. The rerun must then mend the job, and at most 10,000 jobs may follow it.
+
+A call works for about 5 s. Repeat it with `next` as `cursor` until `next` is missing. Any call is safe to repeat, even from the start.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A job has one record, on its **home**: the shard that its name hashes to, among those that its lane first had. A job and its reruns share a home. The job's tasks lie on any of the lane's shards, by their keys, and each queue bears the job's id. An id is a count times the number of shards, plus the home. A job with spare ids takes the counts just below its own, so a forward scan from one of them finds it. The count jumps at random when a shard may have been restored.
+
+So a job is not whole from before the first task is stored until the home has counted the last. If the peer dies in between, `GapChecks` asks the shards for the keys after 5 s, and then ever more rarely. It looks for those of a settled gap too, four times in seven minutes, as a try that got no answer may have stored them. Opening takes a commit of its own, unless the request is a new job's only task and lies on the home. A keyless task with `job_size: 1` always does. Settling takes one only if something was refused or resent.
+
+A request's openings are not one step, so a record also notes which of its siblings are new. If such a sibling has no record, it is yet to be opened, and a follower is refused until then. Any other sibling with no record has expired.
+
+A lane that has ended may be extended while a follower waits for its sibling. So a queue asks all the lanes of a job again, in **rounds**, until two rounds agree on how often each has ended. There was then a moment at which all had ended. A job in one lane is asked once. A lane that has expired is asked too, as it may come back.
+
+A request that never settled may have stored tasks that no tally shows. If they leave its gap unfound, because the job is closed by hand or they come again under other keys, the home **recounts**: the job is not whole until every shard has answered a `Census`. It does the same if a shard gave a request no answer.
+
+A task whose worker is silent is cancelled without its word. Its shard's tally is then marked as **stopping** until that worker answers or is removed, and those who wait for the job's end wait for that too.
+
+| Letter | From, to | When |
+| --- | --- | --- |
+| `Notify` | Home, itself | It goes through a job's followers a page at a time. |
+| `MayExpire`, `SiblingExpired` | Home, home | A job that has not succeeded stays until its siblings have expired too. |
+| `Census`, `CensusReturn` | Home, shard and back | A job has ended with an unsettled gap or with damage, so its tallies cannot show that no task is left. Those who wait for its end hear only after this. |
+| `MayDrop`, `Drop` | Shard, home and back | The job has outlasted some of its results, whose files may go if nothing follows it. |
+| `News` | Shard, home | A job that asks for notices has had a task granted, or one has failed. |
+| `Forget` | Home, shard | The record has expired, so the counts may go. |
+| `FindTasks` | Home, shard | A gap was never settled, or a recovery was forced. |
+
+A record links to its own rerun from that rerun's first request on, and counts the tasks that it repeats, by how they had ended. Only the job's success asks whether those cover its failures. A rerun's record stays as long as its origin's.
+
+A task is stored with the ids that its names of jobs meant, and its rerun goes by those. A queue whose tasks take a job's files follows that job until it is empty, which keeps the record.
+
+A home keeps a row for each job that has waited for its job's success. `ChainRerunner` reads that graph, and reruns the jobs that were cancelled behind a job which is now mended, the earliest first. It puts off a follower whose tasks name another that is yet to be rerun. It keeps nothing between calls but its place in the present rerun.

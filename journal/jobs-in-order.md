@@ -60,3 +60,35 @@ Three peers of 500 slots on 6 cores of a 32-core machine with a load average of 
 | The three peers' CPU while those wait | 0.11 cores in all |
 | Cancelling them, once that job is cancelled | 14 s |
 | From the end of a job of 1,000,000 to the start of its link | 170 ms. Held questions are looked at every 250 ms. |
+
+## Edge cases of waits and followers
+
+These details held when the manual was shortened for 0.9.0.
+
+A task never starts before the jobs in its `--after` have succeeded. A job succeeds only when it has every task that its senders have declared, whichever peers or senders die on the way. If the pool cannot tell, as after a forced recovery that lost tasks of the job, the follower is cancelled with that reason. A recovery from old disks cannot notice a request that both the job's record and the shards of all its tasks have forgotten. The pool refuses a request that would make jobs wait for each other. Of two that do so at the same moment, it may refuse both.
+
+A task with `--after-any` or `--after-failure` starts only once every task that the pool holds of that job has its result. It also waits until each silent peer with a cancelled task has answered or been removed. If a forced recovery takes the job's record and all its tasks, the pool cannot tell when it has ended, and cancels the follower.
+
+A job that waits for another is its **follower**. `--followers` reruns the tasks that were cancelled because the job failed, and those of their followers in turn, in the lanes that your token can see. They keep their own limits and their hold. Tasks that a user cancelled stay cancelled.
+
+The command names each follower that it could not rerun, and then fails. That is one that has no job or has expired, or that follows a job which has expired or has failed again.
+
+If a follower still has other tasks to run, the command stops, so repeat it once that job has ended. To rerun one follower alone, give `job rerun link --state cancelled`.
+
+- The job must exist already. A name means the job in the task's own lane, or else the jobs of that name in all the lanes that your token can see. `123` or `id:123` means the job with that id, and is refused if it is also another job's name.
+- A name is looked up once, when the task is accepted. The task's rerun follows the same job.
+- An item that failed counts as its rerun does, if the rerun was sent before the follower. `allot job rerun fetch --followers` sends both in that order. It also reruns a follower whose item did not exist, once `fetch` has gained that item.
+
+Both options wait until no task of the job waits or runs, and for its rerun if one was under way by then. A job that is half sent has not ended. If a task was cancelled while its peer did not answer, they also wait until that peer answers or is removed. By then its tasks stand still.
+
+A job in several lanes counts as skipped only if it was in all of them. If the lanes that are left were skipped and another has expired, an `--after` follower is cancelled.
+
+A task with `"after": ["compile"]` starts once that job has succeeded. `after_any` waits until a job has ended in any way, and `after_failure` until it has ended without succeeding. Each may name 100 jobs, by name or id. A job counts once for each of its lanes: a task may wait for 10,000, and a request for a million.
+
+Tasks of one name in several lanes are several jobs. Those that 0.8.0 or an earlier release took in one request, and reruns that are made together, are **siblings**: a task that waits for one waits for all.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A queue with `after_each` has at most 1,024 tasks, and a bit for each that waits or is ready. It waits until the other job is whole, so an item that is absent then never comes. `ItemWaits` then asks the shards of the items' keys, even if the queue still waits for further jobs. `ItemWatches` there answers at once, or stores a row of watchers beside the task, and passes a failed item on to the job's rerun. A queue that nobody watches pays nothing for this.

@@ -71,3 +71,15 @@ On real peers: joining, bounds, secrets, files sent, collected and taken from an
 3. A token for several lanes, bounds on host names and zones, and a `lost_after` of its own.
 4. Limits on a worker's rate of messages, and on its connections to the desk. A thief can load a stable peer, and can change its refused accounts to make new views. What it says in a `Price` or in an offer is believed, so it can draw its own lane's tasks to itself, and hold more than its slots.
 5. Images on such a worker, and the unit's `PEER_IDENTITY` under `packaging/emulated/check-unit`, have not been run.
+
+## Edge cases for operators
+
+These details held when the manual was shortened for 0.9.0.
+
+To make a worker stable, restart it with `--key` and without `--worker-only`. To make a stable peer a worker, drain it and empty its folder first.
+
+Under systemd, set `PEER_IDENTITY` in `peer.env`. The worker exchanges the token for a certificate of its own, which it keeps in its data folder and renews by itself. So the token may expire or be deleted once the worker has joined. An outage, a wrong clock or a new pool key strands no worker that has joined. With an empty folder it is a new peer, whose cordon is gone.
+
+A worker that claims more exits with status 2, and names the cause. A host name and a zone are not bounded, so do not rely on `--host` to keep a task from a worker. In a lane with `jobs_may_submit: true`, a Slurm job's token gives a thief that whole lane while the job runs.
+
+**A worker that is started with `--key` can administer the whole pool.** It signs its own certificate, which ends when that key is retired. `allot status` names those that do not share a stable peer's machine.

@@ -70,3 +70,41 @@ The swarm's new checks were tried on the worker that only freezes when out of to
 and frozen for half a second in every seven while in touch, 99. The sound worker suspended only 8 runs in all, so these checks see little unless the pool takes slots back.
 
 The load and the judge are 2% of the time of simulating `larkspur-400` (8,484 samples), so they were left as they are. The simulated world is 21%, and the peers' own code the rest.
+
+## Families, and further figures
+
+These details held when the manual was shortened for 0.9.0.
+
+| `--family` | what a seed draws |
+| --- | --- |
+| `small`, the default | 3 to 13 peers, with a few hard things at a time: widths, memory, labels, caps, tiny lanes or reweights. |
+| `large-pool` | 20 uneven teams on 200 peers of 8 slots. Some need labels or whole peers, and 45% have no steady backlog. |
+| `large-machines` | 12 such teams on 11 to 36 machines of up to 128 slots, with counted GPUs. Some tasks take a whole machine. |
+| `many-teams` | 60 similar teams with backlogs on 384 slots. They arrive together or one by one, and there is no warm-up. The disks may be slow. |
+| `many-sizes` | 2 to 5 teams on 5 peers, each with up to 12 sizes of task and 3 priorities. Some need GPUs or a label, or share a cap. |
+
+By default the load avoids the peers that it has stopped or cut off. With `"clients": N`, each watched stream is sent by N clients that are told of no fault. They reach only the larger side of a split, lose packets with a lossy peer, and change peers by the shipped clients' rules.
+
+| name | meaning |
+| --- | --- |
+| `lanes` | Each lane's slots due, served and excused, its waits, and its `slowdown_p50` and `slowdown_p99`: a task's time over its length. |
+| `worst_windows` | For each lane, the judged ten minutes in which it was furthest from its due, and the least part of its due that it got in any while backlogged. |
+| `jobs` | The time that each burst took to finish. |
+| `utilisation`, `idle_slot_seconds` | Service over the live slots, and the time that idled for each reason below. |
+| `time_to_share_s` | From a stream's waking until its lane has 90% of its due. |
+| `slowed_tasks`, `suspended_tasks`, `longest_pause_s` | The fractions of tasks that were slowed or really paused, and the longest pause. |
+| `tasks_per_s`, `accept_p99_ms`, `cpu_ms_per_task`, `peer_rss_mb` | Results a second, the wait for an acknowledgement, and what real peers cost. |
+| `lost`, `duplicate_results`, `double_charges` | Each must be 0. |
+| `repeat_runs`, `longest_stall_s`, `holdings_back_s` | Second starts, the longest that a lane stood still, and the time to reclaim a dead peer's allowance. |
+
+Every task has a key that the load chose, and its wait counts from its first try, however often it is refused. `fault_waits` gives the median and the p99 of the worst lane, and the longest wait of any, for these tasks:
+
+| name | the watched tasks that |
+| --- | --- |
+| `healthy` | started between the warm-up and the first fault |
+| `faulty` | started later |
+| `after_faults` | waited in the five seconds after each fault. `last_start_there_s` says how long the struck peers went on starting tasks. |
+
+Two kinds of task must wait whatever the pool does, and are counted apart. `orders_in_doubt` were sent to a worker that a fault then hid, or claimed for one by an owner that was hidden too. They must start within a second of either's return. `shard_lost` met a shard without its owner and two more seats.
+
+Only the simulator sees `shard_lost` and `owner_moves`. On real peers, orders count as in doubt if the task's first attempt never ran.

@@ -102,3 +102,9 @@ still for a tenth of their time.
 For the last row's sake the JVM now picks the number of threads, and takes one on one core. One busy run with that gave 82,800 a second,
 so the sure gain is in the pauses, not in throughput. Huge pages saved 3 to 8% of the protocol thread for 10 MiB, and promoting
 survivors sooner gained 3 to 5% with no less time in pauses. Both were within the noise, and neither is used.
+
+## When the training is skipped
+
+These details held when the manual was shortened for 0.9.0.
+
+The JVM's flags are in `conf/`, and `ALLOT_JAVA_OPTS` overrides them. A worker-only peer leaves its CPU to its tasks, and optimises only its ciphers and hashes. So do the peers of `allot up`, if they have fewer than two cores each. The JVM's training is in three `.aot` files in `lib/`. A JVM skips them, and starts more slowly, if it is another build, uses ZGC or has a heap over 32 GB. **If you replace a jar by hand, delete those files**, or the JVM may run the old classes.

@@ -51,3 +51,9 @@ Keeping still costs some precision. With deep backlogs, the worst of those lanes
 At 4,800 tasks a second on 240 slots, 24 peers used 2.8 ms for a task and 3 peers 0.75 ms, with C1 and the first form. That is 3.7 times, where we want 1.3. Before, it was 4.2 and 0.90 ms. The 24 peers did not reach that rate.
 
 At that load a shard's batch holds one task, and 5.2 of a task's 11 messages are replication. Only fewer owners, or batches that wait for tens of milliseconds, could merge those.
+
+## How deciders keep their work small
+
+These details held when the manual was shortened for 0.9.0.
+
+**By a kept offer.** While a tenth of the pool is idle and only plain tasks of under 0.6 s wait, an owner whose thread is over 15% busy (40% if the lanes ask for every slot) keeps the offers that such tasks bring it, for up to 0.3 s. It first fills the idle slots of the workers that offer most. Its tasks so gather on a few workers, and travel in large batches.

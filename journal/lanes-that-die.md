@@ -60,3 +60,13 @@ With distinct serials the shard sees a dead lane. But the third way above was th
 
 A decree now carries the lanes that changed and the mint's totals. Stored decrees of 0.3.0 still hold inputs, and a peer may have to replay or even finish one.
 `StoredInputs` does that, and a test pins it to the output of 0.3.0's own code.
+
+## A lane that gains or loses children
+
+These details held when the manual was shortened for 0.9.0.
+
+Giving children to a lane does not remove it. It keeps its tokens, tasks, keys and charges. Its earlier tasks follow the group's settings, and share like one more child with the children's mean weight. If you take the children away again, it is the same lane as before. It keeps their charges, and its settings hold for the tasks that they still have.
+
+A removed lane stays in the view while any shard holds a task, result or key of it. Then each of its shards folds its accounts away: what it spent goes to one account for all such lanes,
+
+`(removed)` in the audit, and the rest to the root. No balance is lost. Once all have done so, a view drops the lane, and a new lane may get its id. A pool holds at most 60,000 lanes at a time, removed ones included.

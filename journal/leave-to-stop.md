@@ -61,3 +61,55 @@ The black box's `roll` has five stable peers and three workers. They ran on thre
 Fault seed 1521 failed with "no audit reaches every shard". A stop of the whole pool had been called off after peers had ended their tasks. Those peers owe a restart, and ask for it again after each cancel, so the roll went on in the healed pool. The swarm's auditor only ever asked the last machine, and asked for 5 s of the 8 s in which that one was restarting. It now asks the last machine that has not stopped with leave. Its deadline and its checks are the same.
 
 A second reader noted that restarts without end could then pass. So each trial now also requires, after its audits, that no stop is planned and no peer is down.
+
+## The stages of a stop, and its edge cases
+
+These details held when the manual was shortened for 0.9.0.
+
+A pool of three stable peers cannot spare any. It refuses submissions while each is away. Before a peer that keeps no tasks leaves, all running tasks must end. If one runs for long, run `allot restart HOST --task-wait 0s` for the peer that is `granted`. It then exits within its `--grace`, and the other peers' tasks run on.
+
+| Option | Effect |
+| --- | --- |
+| `--percent N` | At most this part of the slots, of the stable peers, and of the peers with each label or device is out at once. The default is 10, and one peer may always go. |
+
+Peers count as out until they are back, and again if they die within a minute. One worker that then stays away is passed over, as workers vanish for reasons of their own. So a change that keeps peers from starting takes down only those that have had their turn. From level 6, a peer also counts if it tries to start commands in that minute, and cannot. The pool cannot tell that a change makes commands fail once they have started, so try it on a few machines first.
+
+Whatever the percent, a stable peer waits until three other peers have each of its shards. It keeps its copies if it is back within ten minutes. It also waits while the pool needs it, as when another is down.
+
+| Stage in `allot stops` | Meaning |
+| --- | --- |
+| `queued` | It works as usual until its turn. |
+| `finishing` | It starts no tasks, and waits for those that it cannot keep. |
+| `ready` | It waits until the pool can spare it. |
+| `granted` | It hands over its shards and exits. It is too late to cancel, and `allot stops cancel` fails. |
+| `away`, `overdue` | It has left. It is overdue after 2 minutes, or 30 after `allot stop`, and `allot status` then names it. |
+| `failing` | Within a minute of its return it died, or could start no command. It counts as out until it has stayed up for a minute, and in the second case until it has run a command. It is overdue after 3 minutes. |
+| `silent` | It was removed before it could stop, or has not confirmed the whole pool's stop within 3 s, and may still run. It holds up no other, and the command fails. If a removed one joins again within a day, it stops or restarts then, unless you cancel that. |
+
+A request is refused if it names a peer that drains, or one that was already removed for silence. Until an upgrade to level 6 is finished, a request is dropped when its peer is removed. The command then fails, even for a worker that has drained, so ask again for any that come back.
+
+1. Run `allot stop --all`. The pool starts no more tasks, though it still accepts them. Once the running ones have ended, all peers exit with 0, and the command returns. It fails if a peer was cut off meanwhile, and names that one. `--task-wait` limits that wait, and until then `allot stops cancel --all` calls the stop off. Tasks that it has ended by then run again, or are `lost` if they may run at most once.
+
+If the pool cannot work without that peer, it starts no more tasks, and shows every peer as `cordoned`. The peer then serves until the running tasks or its grace have ended, so that their results are recorded.
+
+Stopped peers keep some votes for a day, so that the pool can come back even if you must replace disks:
+
+| The pool had | Disks that it can come back without | If you stop only some peers |
+| --- | --- | --- |
+| Four to seven peers | One | If three still run and one of those dies, start a stopped peer again. If their folders are gone too, run `allot recover`. |
+| Eight or more | Two of the last eight that stopped | The pool works only while five run. |
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A request to stop is part of the member's entry in the view (`PlannedStop`), so it outlasts the proposer and the operator's command. If the member is removed for silence, the view keeps its request among the gone for a day. An applicant says whether its process has been a member before. If so, it gets that request back, and otherwise it counts as restarted. So a cancel has only the view to change. It also marks each named member with its epoch, so that an earlier request that is still under way does nothing. A drain ends a request. Each draft hands out what it can (`StopGrants`), in two steps.
+
+1. A **turn** cordons the member. Turns only cost capacity, and `StopBudget` bounds them. A peer that has left keeps its turn until it is back, an operator cancels it, or a day has passed and nobody else waits. One that is suspected or replaced within a minute of its return counts again, until one of its processes says that it has run for a minute. So does one that says in that minute that it can start no command, until it has run one.
+2. A **grant** makes it a stopping peer, once it says that its tasks are over. A worker gets one at once. For a stable peer, `StopSafety` judges the pool as it is then.
+
+Several stable peers may go at once if each of their shards is whole or steady and keeps three seats, and the other voters would be a majority even without their largest zone, or without any two. That majority is counted as if the peers that are away still voted. Otherwise a peer may go only alone, with every other stable member well and every shard whole or steady. No grant leaves a shard's history on two seats while a third is only restarting. It never goes if the others would be no majority of the seats, those of stopped peers included. One of the last three may go only if no other has died or stopped in the last day. `Headcount` does these sums for every grant, and for the risks in the status. A grant is taken back if another failure would halt the pool. A stable peer comes back on probation, so it owns no shard while its code is cold, and no grant relies on it until that ends.
+
+A peer reports no run that it has ended for its stop, as its removal frees them all. If the stop is called off or its grant is taken back, it reports them after all, and works on.
+
+To stop a **whole pool**, every member gets its turn at once. When all are ready, none is suspect and the shards are whole, one view grants them all. It removes nobody, and its members propose no other, so votes and shards stay where they were. They exit 5 s later. The first view after the restart ends the stop.

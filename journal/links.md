@@ -39,3 +39,13 @@ left is registering the socket, the greeting and the first message, in code that
   nothing for 6 s dials again. Both count ticks of their own loop, so a paused peer does not blame its links on waking.
 - **One certificate for all peers.** A certificate for each peer, signed by a key that each peer holds, would prove nothing
   more. Pinning the pool's own takes names and clocks out of the handshake.
+
+## Links and bulk work in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+Shard owners talk to each other directly. In a pool of more than 128 peers, every other peer reaches them through one owner, its **home**, so that its connections do not grow with the pool. A worker-only peer's home is one of its two watchers, if either is an owner that is not relieved. An owner also connects to the workers with which it has steady traffic, 16 a second at most. All peers with seats keep links to each other, so that a new owner has none to open. If a link in use answers no ping for 3 s while the pool trusts both ends, its messages go through a third peer until it answers again.
+
+One thread, `protocol`, runs the state machines and the connections. Other threads sync the disk, scan and compact the store, make TLS handshakes and serve HTTP. The streams of `allot exec` have a thread too, and a connection each to the worker's port for peers, so only their tickets pass through the protocol. So does each rank that `srun` starts on another machine. Those two peers need not trust each other's certificates, and instead prove that both have the member's ticket (`MemberDoor`). An exception on the protocol thread means a broken invariant. Inside a shard it quarantines that shard, in a request it fails the open requests, and anywhere else it ends the peer with status 70.
+
+Peers talk TLS 1.3, and each side must prove that it has the pool key, or a worker's certificate. A connection opens when it is needed, and is replaced if nothing is heard for 6 s after sending. A link leads to the incarnation that its handshake names, whatever address that peer gives. Messages are dropped once 64 MiB wait for one peer, or 256 MiB for all, or if those that are arriving would fill a third of the heap, and the protocol sends again whatever matters.

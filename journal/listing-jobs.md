@@ -34,3 +34,9 @@ A million jobs and a thousand polling clients were not tried. Nor was the cost o
 ## A trial by a model that did not write it
 
 Three real peers rolled from 0.8.0 with 13,500 jobs that had succeeded, failed or been cancelled, waited, or were incomplete. Lists over HTTP, by both releases' commands, by state and with a team's token had each job once in its true state. That held in the mixed pool, across `upgrade finish` with a peer killed at that moment, and after the restore of a backup from level 6. At the ends of 215 swarm seeds, the index's lists for each state were those that the listing by name gave.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A home enters its older records once the pool is at level 7. Until all have, lists go by name, and read every job's counts.

@@ -50,3 +50,13 @@ Submitting those tasks took 86 and 97 s. With no other client a warm backup took
 ## Checked
 
 The restore story passed seeds 1 to 30, and the refill story seeds 1 to 3 and 9 to 24, while owners were killed, paused and cut off. The restored pool's every batch is judged by the swarm's `CommitCheck`, which at once found that a shard opened before it had taken in its new mint. That checker cannot follow a shard back in time, so a refill is judged by audits of the ledger.
+
+## Snapshots and restores in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A snapshot is dropped when the owner changes, after two idle minutes, when the store is opened again after a full disk, or when a shard has more than four.
+
+A worker may still have runs whose claims the shard has forgotten. The owner answers their progress with an order to stop, and a worker that is given the same task again first kills the old run. A shard's last finished restore stays in the configuration behind a pending one, so a refill that is given up changes nothing.
+
+The view that forces a shard also lists it as restored, under the pool's own id, and the first view after a refound lists them all. Until a refounded folder has been admitted, its view file keeps the earlier pool's id, which is how a proposer knows.

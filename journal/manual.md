@@ -30,3 +30,15 @@ The same pool was put through two of the manual's recipes.
 
 - All three folders were copied while the peers were stopped, and put back after further work. The pool came back unaided, with all 370,014 tasks and a balanced ledger. A later job was gone, and a token that had been revoked was valid again, so the manual warns of that.
 - Two of the three folders were deleted while the peers were stopped. `allot recover --yes` brought everything back, and no shard needed a recovery of its own. The old manual said that such a shard needs the operator, which is so only if no peer returns at the lost disk's address.
+
+## Halving it for 0.9.0
+
+**Problem.** The README and `docs/` had grown to 70,500 words, by `wc -w` on the Markdown files. Nearly every mend had added a sentence on its corner case, so the common use of a feature stood among its rarest ones. Three tables repeated `--help`, `openapi.yaml` and the alert rules, and one had drifted: the page on Slurm said both that a job gets its caller's `ulimit`s and that it does not.
+
+| Option | Outcome |
+| --- | --- |
+| Shorter sentences | Not tried again, as that made the manual of 0.4.0 hard to read. |
+| Delete what `--help`, `openapi.yaml`, `/metrics` or an alert's description says | Chosen. The tables of options, calls, metrics and alerts went. The page on HTTP fell from 3,200 words to 1,000. |
+| Move edge cases and tuning constants to the entry that explains their design | Chosen. Each entry has them under a last heading. |
+
+The manual now has under 40,000 words, with new pages on common uses. The cost is that a reader who meets a rare case must rely on its error message or search this journal, and that nobody keeps the moved details up to date. Promises stayed in the manual.

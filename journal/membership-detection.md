@@ -128,3 +128,16 @@ Starved peers were still removed after all this. [Starved or stopped](starved-or
 ## Not done: removing a killed peer early
 
 A refused connection makes a suspect at once, but removal still takes 13 s. A firewall refuses connections too, and the peer behind it needs up to 10 s to freeze its tasks.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A peer that has tasks writes to its disk every 10 s. If a write neither ends nor fails for 30 s, the peer asks to be a suspect, and is then removed. It joins again when its disk answers. While a stable peer has its turn to stop, the others write every second, and one whose write takes 2 s puts itself on probation, so that the grant does not count on it. A voter whose writes have failed for 30 s does the same, once it runs no task and no shard lists its disk.
+
+- A split that spreads over many seconds can draw a few shards to the losing side, where they wait until it heals.
+- A peer that fails together with all its neighbours is suspected only after about 5 s.
+- Only a call or a notice raises a doubt. An owner that just works off a backlog is replaced when it is suspected.
+- For some minutes after a false alarm, a takeover from one machine takes up to 0.4 s. While peers keep stalling, it takes up to a second.
+- If an owner and a worker go silent together, the tasks that the one had just claimed for the other wait for the worker's removal, as their orders may have arrived.
+- A voter counts as failed until it is removed, even if a new peer has joined meanwhile. For a dead one that takes 13 s, and for one whose disk refuses writes a minute or more. So a new peer is ready only once it has itself heard of enough voters to spare one.

@@ -43,3 +43,11 @@ Faults at random times almost never land inside an election, which lasts millise
 and then rolls a disk back or asks for a refresh. Old disks are still the weakest spot, so that case also has a story of its own.
 
 The unplanted code ran 15,000 seeds of that swarm with no safety failure and one failure of progress (see [membership-detection.md](membership-detection.md)).
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+`allot init` needs a majority of the peers in `--join`, and at least three. `allot recover` makes the peers that answer the voters, and skips at least a million epochs so that none is used twice. It needs two peers, and of two recoveries at once, one gives way. One whose peer pauses for a second or more asks everyone anew. It also skips 5,000 to 10,000 of the serials by which shards know lanes.
+
+A backup that is restored without being refounded starts a second history with the same epochs. So each view lists the last 32 views that restarted disks proposed or an operator forced, and both the state files and the store keep that list. Peers whose lists contradict each other take no views or requests from each other, and the one outside the pool is turned away. It then stops voting until it is restarted, so that several do not go on as a second pool, unless it is plainly the one that was restored.

@@ -61,3 +61,19 @@ A launch now waits out that second if the new leftovers are over a sixteenth of 
 A peer that restarts forgets them, and less than 1 MiB in a cell that is destroyed is never counted.
 
 `oom_kill` counts every kind of kill. To tell a task's own limit from a wider shortage, v2 has the count `oom`. v1 signals a group's shortage to all groups below it, so there the task's own signals are compared with its parent's.
+
+## Edge cases of memory limits
+
+These details held when the manual was shortened for 0.9.0.
+
+At the limit, all the task's processes are killed. With `--survive-oom` only the one that the kernel picks is, so a script sees 137 and can clean up. The task still fails. That needs cgroups.
+
+Files that a lane's tasks leave in a tmpfs, such as `/tmp` on Debian 13, count toward the limits of its later tasks on that peer until they are removed. Once they exceed both a task's limit and a slot's memory, the task fails with 126.
+
+Cgroup v1 cannot suspend a task within one system call. If a borrower takes more there than the peer has, the kernel kills it, and it runs again. The kernel picks another task only if that has a far larger process, by a third of all tasks' memory or more, or if the peer is stalled and that task is a borrower too.
+
+Files left in a tmpfs count against their lane. After a restart, the peer finds the 1,024 largest of each task again by their owner and time, and counts each until it changes, which it sees within a second. Empty files count against no lane, nor do those of tasks that were running when their peer crashed. So give such a tmpfs bounds with `size` and `nr_inodes`.
+
+In a pool of 40 peers or more, one in four keeps memory for lanes within their sure shares: the most that one of their tasks has lately asked of it, up to a quarter. Other tasks may still fill its free slots, but do not start beyond those if they would need that memory.
+
+A borrower that would grow into a lender's part is suspended until there is room. Under cgroup v1, a task that takes much memory in one call can outrun this, and the kernel then kills one. It runs again for free, unless it may run at most once.

@@ -70,3 +70,44 @@ The aim was fewer excuses, and a good scheduler that fails 1% of seeds. Neither 
 | 0.6.0, one shard a lane | 26 / 25 | 21 / 17 | 7 / 4 | 14 / 11 |
 | the twin | 23 / 20 | 20 / 15 | 4 / 2 | 11 / 7 |
 | the twin, all preemptible | 18 / 16 | 14 / 11 | 4 / 2 | 7 / 5 |
+
+## Both judges' exact rules
+
+These details held when the manual was shortened for 0.9.0.
+
+**Shares.** Every ten minutes of the run is judged, unless it has a split or a gossip lag over 2 s. Each lane must be within 5% of its due.
+
+Crediting tasks as they finish, the same holds for the figures' window if the ideal is within 3%. If the ideal misses 5% on one of ten other draws of the tasks, the limit is twice its worst miss. The figure is reported either way. Two things excuse a shortfall:
+
+- Earlier tasks hold what cannot be squeezed: memory, devices, a cap's permits, or slots that are never slowed.
+
+  A task is not earlier if it started while the lane waited and its own lane was better off, or if it was a loan to a debtor. A lane counts as waiting from 1 s after it sends a task, when every owner has heard of it.
+
+- A peer's own thread was 80% busy, and the lane's tasks are brief. It must then get its part of the starts, within 3%.
+
+A lane may exceed its due by what the lanes that were held up could not have. One that is awake for only a part of the window may be off by as much slot-time as if it were awake throughout.
+
+**The mended judge.** `sim`, `bench` and the tests judge shares as above. `swarm --shares` also gives a second verdict, which differs in five ways:
+
+- Dues are what whole tasks can reach. Tasks of 4 slots under a cap of 7 are due 4, and tasks of 5 and 6 slots that cannot be slowed never share a peer of 8.
+- Nobody knows which peer will clear first. So each peer that drains for a wide lane excuses one of its tasks. A peer drains if it keeps the room that last came free, or if nothing that started while the lane was short is in the way. Tasks of up to 10 s may backfill it. If longer ones later refill it while the lane is as short as before, it excuses nothing. Nor does a peer on which a task that is over ten minutes old is in the way.
+- A trickle, which is a lane with only `per_s` streams, may wait three times as long as in the ideal's worst ten minutes. The ideal slows nothing, so this holds only if earlier tasks excuse a tenth of that wait, and never for time in which idle slots or slowing could have served it.
+- A backlogged lane must get half its due, whatever is excused. If it woke on a full pool, that due leaves out what it could not have while tasks from before its waking still ran. Lanes that the CPU limits are judged by their starts.
+- No task may be evicted over ten times. In a run with no faults, an evicted task that waits again counts like a new one.
+
+**Idle slots.** The judge looks at every peer once a second. In each group of peers, at most 1% of the slot-time may idle while work fits it, without one of these reasons:
+
+| reason | what the judge sees |
+| --- | --- |
+| `hand_over` | A task starts there within 100 ms. |
+| `gathering` | A task waits that is too wide for the idle slots, and its lane is not over its due. That task may be a debtor's, but no other reason here may hold it back. |
+| `memory_pause` | A growing task is paused on a peer whose tasks' limits exceed its memory. |
+| `debtor` | The waiting lane has its own share, and has not repaid a loan that held others up. |
+| `no_suspend` | The waiting tasks would exceed their lane's sure share. |
+| `full_cpu`, `sick_peer` | The CPU limits the waiting tasks, or a fault has struck the peer. |
+
+These reasons excuse the same slots in a lane's share.
+
+**Capacity.** No peer gives out more slots, devices or memory than it has, and no lane exceeds its cap. A task is never slowed against its wish,
+
+or once its lane has been within its sure share for 10 s. Without a fault, no pause exceeds 60 s.

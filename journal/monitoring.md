@@ -55,3 +55,16 @@ The low looks remain because each owner counts at a moment of its own.
 
 A team is told which lanes are over their shares only while one of its own waits, as `why` would tell it the same. It is not told why a peer is avoided,
 as that names another team's lane.
+
+## What the alerts and metrics can miss
+
+These details held when the manual was shortened for 0.9.0.
+
+| Metrics | Meaning |
+| --- | --- |
+| `peer_gone_timestamp_seconds` | When each `host` died or left, and whether it was only `stopped`. One peer reports it. |
+| `lane_running_slots`, `lane_borrowed_slots` | The whole lane's slots, reported under its first shard. Borrowed slots count only while another lane waits. |
+| `demand_tasks` | The tasks that wait only for machines, by shape. One peer exports it, and none does while a shard is out of reach. |
+| `shard_serving`, `shard_whole` | Whether the shard can store a task, and whether all its replicas have all its data. While it waits for an absent peer, three are enough. |
+
+The alerts rely on what peers say of themselves. `AllotOverspent` can miss an excess of up to a minute of the pool's slot-time, whereas `allot ledger` is exact. `AllotTasksUnaccounted` cannot see across a change of shard owner.

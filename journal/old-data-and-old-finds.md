@@ -57,3 +57,11 @@ The scripts ran again on cba4fe6e, three on every four cores. These failed, and 
 | The killed pool of 93b350c | Its one difference was a log line. A peer could not hide another pool's folder, which an unrelated test had just deleted. |
 
 Fault seeds from 4,001 on ran on 0a943d4e, which lacks only the mend of late cancels. Seeds 10733, 10777 and 17166 broke the promise of progress. In 10777 the trace shows stops that are called off and asked for again, over a thousand views. The other two were not traced: a roll did not end, and a pool asked for an operator where the swarm allows none.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+Rows from before data format 5 bear no job id, and are never rewritten. At its first opening a home reads them from the lane's shards, and `LaneImport` makes the records. The lane's jobs cannot be sent or read until all its shards have answered. Its tasks run meanwhile. A new task of such a job brings the job's id from level 6 on. Before that, its shard asks the home, and keeps the id in memory.
+
+On a full disk, the import stops after a lane's first page until there is room. A job that a read, a hold or a cancel names is imported at once. Tasks that were declared with no key are counted by their digests, on one shard after another. `OldFollowers` finds the followers that were cancelled before the upgrade, by the reasons in their results.

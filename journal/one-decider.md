@@ -127,3 +127,40 @@ Nine more fail only by the old judge, seven of them for trickles: 23, 42, 49, 61
 7. **Eviction is not built.** It fits as a fourth kind of price: the worker lists the preemptible tasks that it would have to end, with their lanes and work done, and the decider checks the victims' budgets, which their deciders would gossip. The worker then ends them under a reservation, and reports `EVICTED`, which is already a free attempt. The twin's `TwinEvictions` has the rules.
 8. **For worker-only peers**, deciders are already chosen among shard owners alone, and workers hear no bids. A price takes two hops each way where a worker has no link to the decider.
 9. When it has won: delete `scheduler.classic`, `RunQueue`, `Gathering`, `ClassicScheduling`, `ClassicShard`, `Permits` and `OfferMail`, and replace `docs/scheduling.md` with `docs/internals/deciders.md`.
+
+## Amounts of allowance and permits
+
+These details held when the manual was shortened for 0.9.0.
+
+| Movement | When | Written by |
+| --- | --- | --- |
+| Mint | A round of 60 s for every slot (of at least 256), whenever less than two rounds are left in the shards that can be reached. So only spending brings a new round, and demand cannot. A new pool starts with three. | An agreed view |
+| Transfer | A shard's root would last under 20 s, and another's over 30 s. It counts its running tasks, its waiting ones and the sure shares of its idle lanes. All shards together keep at most a round and a half in this way, for running tasks first, so some shard can always give unless a round is due. | The giving shard |
+| Deposit | A task is claimed: 10 s for each of its slots, or as much of that as the shard has, which its worker may spend. A task that runs at most once gets this only when its worker has a slot for it. | The shard, in the claim's record |
+| Top-up | A run has under 6.5 s left. It then gets as much as it has used, from 10 to 30 s, as far as the shard can pay. | The shard, before the worker is told |
+
+If a charge is more than the shard can raise, its result waits, and the shard starts nothing until it is paid.
+
+A cancelled task is charged what its worker metered, which is nothing if it had not started. If the worker does not answer within 2 s, the attempt is free, as one on a crashed peer is.
+
+If a whole shard is out of reach, its holdings stay where they are. The mint counts only shards in reach, and waits up to 30 s for the report of one that the view shows in reach. So the next round comes that much sooner, and once the shard is back, that much later.
+
+A cap is a second currency. A fixed number of permits is minted at one of the lane's shards when the lane first gets a cap, and the same transfers move them. Under a cap of N, a slot costs an Nth of them. A cap above 27,000 may be rounded down slightly.
+
+A shard claims no more slots under the capped lane than it has permits for, so the cap holds through restarts and splits. Tasks with `--no-suspend` are held to their lane's sure share by permits in the same way. A shard that is granted a start and lacks permits asks the others, which give all that they do not use.
+
+Changing a cap changes only the price. Running tasks are not killed. Nothing starts under the lane until every shard in reach has permits for all that it runs, which takes up to a second, or until enough tasks have ended.
+
+A shard that is out of reach keeps its permits and the old price, so no more runs than the higher of the two caps. The permits stay with the lane if it gets children or gives them up. If that shard holds them all, the lane waits for it, and `allot why` names it. Tasks with `--no-suspend` can wait for it in the same way. To go on under a cap regardless, remove the cap and then set it again. That shard's tasks then come on top of the cap until it is back.
+
+## How deciders keep their work small
+
+These details held when the manual was shortened for 0.9.0.
+
+**Within a budget.** A one-slot task that can be slowed and has no cap needs no word from the decider. A lane within its share has budgets for all of it, so its shard sends the task to the first peer along the ring that has room. Each shard has its own of the places on a peer, so they do not collide. A lane that starts more than 20 tasks a second has budgets for its due, and its shards refill the slots that they free. A shard that has not heard from a decider for 2.5 s takes an equal part of the lane's share as its budget.
+
+**By asking prices.** A decider whose lane is owed a start asks eight peers along the ring. Each says whether the task fits, which lanes it would slow, or when the room should be clear. The decider grants the best place to the shard whose task has the highest priority, or else to the one that has waited longest. For wide tasks, that wait counts once for each of up to eight that the shard has, so a short backlog starts roughly by age.
+
+A decider stores nothing. The shards report to a new one as soon as they see the view, and it reads the lane's lag from their ledgers and its debt from gossip. Nobody delegated while the old decider was silent, so a backlog's lag is corrected towards the last gossip, by up to 5 s of its service. Lag is carried over a change of a shard's owner in the same way. Until it has heard all the shards of a backlog, for 2 s at most, it claims only their part of the sure share. Other owners go by the old decider's last word for up to 3 s. An owner that has listened for less than that may not know every busy lane, so its lanes slow others only up to their sure shares.
+
+A shard whose owner has changed, or that is 250 ms late in answering a grant, gets no more grants until it reports. One that cannot carry out a grant declines the offer, so that the worker need not wait for it to lapse.

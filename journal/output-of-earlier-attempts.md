@@ -27,3 +27,13 @@ The name holds the task's id and the time of its acceptance, so no other task's 
 - The hidden files are never deleted. None of this was tried on NFS.
 
 **Tests.** All five of `OutputFilesTest` failed before the change. `LocalPoolTest.logsPrintsWhatAnEarlierAttemptWroteToItsFile` covers the command line.
+
+## Edge cases of output files
+
+These details held when the manual was shortened for 0.9.0.
+
+A `--stdout` or `--stderr` file is emptied when the task first starts, as by a shell's `>`. That goes for a task of `job rerun` too. The command writes to a pipe, which a process of the task copies to the file, so `echo >/dev/stderr` and `tee /dev/stdout` erase nothing. The task fails if that copy does, as on a full disk. A task that is killed may lose what was still in the pipe. With `--append`, a write of up to 64 KiB stays whole beside other tasks' writes, unless its task stands still for a second in the middle of it.
+
+The earlier output moves to `.allot-ID.TIME.attempt-N.stdout` or `.stderr` in the same folder, where TIME is the task's `accepted_at_ms`. That name is hidden, so that `cat out/*` reads no row twice. allot never deletes it. If the task's account cannot make that file, the attempt fails with 126 and leaves the output as it is.
+
+That file also keeps an old attempt from starting late, on a peer that was paused or cut off. If the output file is a link, an old attempt that already runs can still write into it.

@@ -68,3 +68,11 @@ The first pool also finished 50,800 of 50,000 and 52,500 of 80,000, so the dip j
   Bearing 50 ms of lateness when few tasks finish (`98ddfa9`) loaded 131,000 a second, against 57,000 for 0.3.0, but raised another lane's median acknowledgement from 22 to 110 ms. That is the wrong trade.
   Now such a peer drops at once to one piece for each commit (`9d90342`): 51,000 to 53,000 a second and 24 to 27 ms, beside 52,000 to 56,000 and 21 to 23 ms for 0.3.0, at a load of 110.
 - **That timeouts were the only source of copies.** A shard that was briefly unwritable was sent each call again after 1, 2, 3 ms and so on: 8,284 copies in the test of slow syncs.
+
+## What a sender sees
+
+These details held when the manual was shortened for 0.9.0.
+
+Use `wait`, or `GET /v1/results`, in place of polling where you can. One client that awaits each answer before it asks again is never paced. When a token's calls of the same `GET` overlap and exceed the limit above, they share one answer. That answer is read after all of them have asked, so it is never stale. Copies of a long list go out 20 ms apart.
+
+When a pool is sent tasks faster than it can store them, it admits them by weight. A lane that sends no more than its part goes ahead of the others. Other lanes' tasks wait for about a second, or for 8 s if their lane has only one request at that peer, and are then `refused`. For up to half a second after that, that lane's requests of over 4 KiB may get 503 with no `tasks`, which means that nothing was stored. Send them again after `Retry-After`, as the command line and both clients do.

@@ -30,3 +30,30 @@ Every beat already carries the age of the news from each voter. A peer that has 
 
 The pool's own figure ended at the claim, before the commit that is most of the wait. It now ends at the worker's time of the start, held between the commit and the moment that the task's use so far allows.
 Taking the worker's clock alone would show its error as a wait. Taking the report's arrival alone would add the report's own delays. In a story with clocks minutes apart, both percentiles matched the true waits.
+
+## URLs, drains and cordons
+
+These details held when the manual was shortened for 0.9.0.
+
+| If | Give |
+| --- | --- |
+| It should listen on one interface only | That interface's address, and not a name. Debian and Ubuntu resolve a machine's own name to 127.0.1.1. |
+
+A peer's URL has its first `--http-name`. If other peers give the same name, the URL has the host in its `--http` instead, or its advertised host if that is a wildcard. If clients cannot reach that host, put a name of the peer's own first.
+
+| Event | What happens |
+| --- | --- |
+| A task is stuck on a dead file system | The peer stops and restarts without it. systemd notes a left-over process until the file system answers. |
+| An option is wrong, or the key is unreadable | The unit fails and stays down. `journalctl` names the mistake. Its tasks wait for five minutes. |
+
+3. Wait until the peer logs `drained; exiting` and exits with 0. Before that it finishes its tasks, gives clients up to ten minutes to read their output, and has its shards copied elsewhere. `allot status` says if it lacks a peer or room for that.
+
+A peer gives up its vote when its drain begins. So once its shards are copied, taking the machine away costs only its running tasks and their output. To call a drain off, restart the peer on its machine, as by `systemctl restart allot`. If it is stopped before it is drained, it exits with 75.
+
+When a machine dies, you need do nothing. Its shards normally serve again within a second of being needed, and its tasks run again after about 15 s, unless they have run long. `allot status` names it for a day, and `allot peers` lists it as `dead` for a week or until it is back.
+
+A worker that is gone is not listed, and raises no alert. Only a cordon outlasts it, in case it restarts, and the pool keeps the latest 32 of those.
+
+A cordoned peer stays a member, keeps its shards, and lets its tasks finish. The cordon follows the peer's ids, so it lasts through restarts, new addresses and a new disk, and you can also cordon a peer that is down. A host's name stands for all the peers on it; for one of them, give its id or URL.
+
+`/readyz` does not say that another peer may stop, so use `allot stop` for that. A new peer has caught up once every shard is on three disks, and suspect peers do not leave the pool without a vote to spare. A shard that waits for an operator holds up only the peers that may have lost a copy of it, such as those on empty folders.

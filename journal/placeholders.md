@@ -35,3 +35,21 @@ The list of owners is a guess from text, as no fact could be recorded here. But 
 A review proposed `{item}`, with a refusal of every bare `{}`. That would have ended the guessing, and broken every command that follows the manual, where `xargs` and GNU parallel have the same rule as we do. So the rule stands, and the list of guards is closed. The expected failure for `jq --indent 2` became a test of the rule.
 
 No search of a script's text can tell whether it needs `SLURM_ARRAY_TASK_ID`, so `--array` now sets it. The fear was that tools would take the variable for a sign that they run under Slurm. We ran the success trials of submitit 1.5.4, dask-jobqueue 0.9.0, Parsl and Snakemake with `SLURM_ARRAY_TASK_ID=7` and no other variable of Slurm's, and all passed. batchtools was not tried. The value has no leading zeros, as a shell would read `08` as bad octal. That made an array which 0.8.0 had sent conflict with the same command. To leave the variable out of the digest would have broken the arrays that set it by `--env`, as 0.8.0 advised. To set it on the peer would have left it empty on old peers. So after a conflict the command asks whether the stored tasks are its own without the variable, and then sends the rest so.
+
+## The mistakes that submit looks for
+
+These details held when the manual was shortened for 0.9.0.
+
+As in `xargs`, braces are the item even where your program would have a use for them. `submit` looks only for these common mistakes:
+
+| If | `submit` |
+| --- | --- |
+| A line would be pasted into code, or into an argument with spaces, as in `sh -c 'gzip {}'` | Refuses the job. Write `sh -c 'gzip "$ALLOT_ITEM"'`. |
+| Two tasks would write one `--stdout` or `--stderr` file | Refuses the job, unless you give `--append`. |
+| A `{}` seems to belong to `find`, `xargs`, `parallel`, a format string or JSON | Refuses the job, unless you give `--placeholder`. |
+| You wrote GNU parallel's `{.}`, `{/}`, `{//}`, `{/.}`, `{#}` or `{%}` | Refuses the job, unless you give `--placeholder`. |
+| An index or position goes into other code | Warns, unless you give `--placeholder`. |
+| You wrote `%a`, `%j`, `{1}`, `$(Process)` or the like, or `$ALLOT_ITEM` where no shell reads it | Warns that it stays as text, unless you give `--placeholder`. In a path, only `--placeholder {}` ends the warning. |
+| A script has the placeholder, and learns its index in no other way | Warns that it stays as text. |
+
+`--placeholder {}` says that every `{}` is the item, and that all else is plain text.

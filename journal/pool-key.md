@@ -40,3 +40,11 @@ A Prometheus whose CA file was replaced in steps 1 and 3 missed no scrape.
 The authority has no name constraints, and its key is on every peer, so a browser that trusted it could be shown any site. Constraints cannot go into the key's own certificate, as `keygen` knows no names yet.
 `allot cert --domain` signs a second certificate for the same key, which also serves keys made by 0.3.0. Every name in a server's certificate must lie within the constraints, and a peer's has `localhost` and its addresses.
 So a client that asks for a name gets a certificate for that name alone. Chromium and curl accepted a name within the domain, and refused `localhost` and `127.0.0.1` from the same peer.
+
+## Revocations and swapped keys
+
+These details held when the manual was shortened for 0.9.0.
+
+A token is checked when its call takes effect, and again before a read is answered, so a wait that outlasts it ends with 401. Peers store only hashes of tokens, unless one is among a task's variables. A revocation is confirmed once every member knows of it, or after about 7 s if one is silent. By then such a peer knows that it is cut off, and refuses every token with 503. The exceptions are the calls that you need to see or mend that: status, peers, targets, metrics and rights, and for the admin token also ledger, usage, keys, drain and recover. It judges those by the tokens that it last knew, so the revocation's answer names the silent members. It cannot name a peer that the pool has already removed. Expiry goes by the pool's date.
+
+Tokens keep working, and so do the secrets in stored tasks' variables. **Keep `old.key` for as long as you keep backups from before step 2**, as only it opens their secrets. If you swap the key of a stopped pool without these steps, its stored tasks that have secrets fail, and name the key that they need. A machine that was off meanwhile needs the new file before it can join. If the key leaked, also run `allot token replace-admin --key pool.key`, replace the join tokens, and look for strangers in `allot token list` and `allot peers`.

@@ -55,3 +55,13 @@ In one run of six real peers on three shared cores, a cut-off zone gave a p99 of
 3. Heirs have no warm links to other owners, and homes move with shards. The simulator's handshakes cost no CPU, so only real machines can show what that costs. 4,000 peers were not run.
 4. Only calls and notices raise doubts. Workers' reports and deciders' messages could too.
 5. The Python client waits a whole second for a silent peer to which it has no connection open.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A peer gets tasks again after 20 timely answers in a row, which take under a second. Each relapse makes that four times as many, up to 320. It owns shards and gains seats again after 30 s with no late answer. Until then its accusations do not count, and a zone with two such peers is given no shard that has a good owner.
+
+After a false alarm the sentinels wait twice as long as that answer took, but at most four times as long as before, and at most 1 s. Their polls pass this patience on, and unless answers keep coming late, it halves every 15 s down to 240 ms, and then every two minutes. They learn another for a zone that is mostly silent, so one machine's stalls do not slow that takeover.
+
+Fewer than half of the stable peers can be on probation, and none is put on it in a pool of three. Those that answer again leave it early to make room for the silent. While most of a zone's stable peers are silent or suspect, shards send no peer there a task that it has not asked for.

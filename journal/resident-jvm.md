@@ -93,3 +93,15 @@ We expected to delete all the warm-up code. But `submit --wait`, `srun` and comm
 | All four | 953 | |
 
 The early look-up of a local pool, and the thread that modelled options, were deleted without being timed.
+
+## What a resident JVM does not run
+
+These details held when the manual was shortened for 0.9.0.
+
+A new JVM takes a third of a second to call a pool. So your second short command within five minutes leaves one running, and later ones take 20 to 40 ms. It holds about 100 MB, serves only your account and this build, and ends after five idle minutes. Each command still has its own folder, variables, token, streams and signals. If that JVM is killed, its commands say so and exit with 1, and are not repeated. If it is stopped, they say so and wait.
+
+These commands start a JVM of their own:
+
+- Those that pass on a task's output or files, such as `submit --wait`, `logs` and `srun`, and those that operate a pool.
+- Those that name a device, a pipe or a path such as `/dev/fd/63`.
+- Those in a task, in a sandbox such as Docker's, on a system without GNU's `dd`, or with Java's options or `LD_PRELOAD` set.

@@ -48,3 +48,13 @@ We think that the first window still holds the compiler's work, and did not chec
 With 4,800 lanes, a tenth of the thread still goes to `Scheduling.hear`, which divides the pool anew in one piece after each round of gossip. Dividing only what has changed would end that.
 
 A lane that becomes owed only by the passing of time finds out up to 2 s late. That is a third of a percent of ten minutes, and its lag keeps it.
+
+## How deciders keep their work small
+
+These details held when the manual was shortened for 0.9.0.
+
+A **shape** is a size with its needs, and a lane may have 100 on each shard. Only those at the lane's **front** bid, ask for prices or keep room under a cap. The front has the first four in turn, and up to twelve more that could start where none before them can. Gossip has all of a lane's confined demand, with the shapes merged that fit the same peers in the same way.
+
+Lanes that are due less than a slot may far outnumber the slots. Those of one peer ask for prices 16 times in a tick, in turn with the lanes that only look for an overserved one.
+
+If a peer decides for 128 lanes or more, the small ones [rest](resting-lanes.md) while nothing happens to them. They tick and gossip as seldom as every 2 s, and report and get budgets every 4 s.

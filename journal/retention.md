@@ -32,3 +32,13 @@ In the first run disk and wait were flat, and memory was not. We suspected Rocks
 The parallel collector grows to its limit before it collects. `HeapTrimmer` (3506ea6) now asks for a collection when the heap is 256 MiB past twice what was alive.
 
 Not measured: a store that is larger than memory, where the fetches and the partitioned filters go to the disk.
+
+## What results take, and when they go
+
+These details held when the manual was shortened for 0.9.0.
+
+1. Allow 200 bytes for each job, and for each task that is waiting or whose result is still kept. Add whatever differs from task to task: scripts, input, and up to 4 KiB of each output stream. Results that did not succeed also repeat their common script and variables: 200 bytes each if those are 10 KB, but 20 KB each if they are 100 KB.
+
+A change also applies to results that are already stored, and a file without the line leaves the setting alone. Waiting tasks never expire, and charges are kept for a year. With 1,000 lanes, those take between 50 MB and 1 GB before replication. Time counts only while a shard is being served, so a stopped pool or a wrong clock expires nothing. An outage or a pause uses up at most a twentieth of the retention, and never more than a minute.
+
+Once a task has expired, its key is accepted again, and it cannot be rerun. Its job counts it until all the job's tasks have expired. An expired result leaves the API within about 30 s, but can take up to a day to leave the files. If millions expire at once, they go at the pace that the peers can spare.

@@ -38,3 +38,21 @@ When allot's own `chdir`, `open` or `exec` is refused, the reason names the acco
 The reason then says that the account may be the cause, if the last 4 KiB have the English words of the C library, git or tar for it.
 
 Run by hand on a local pool, as root and as an ordinary user: make, a git commit, and Snakemake 7 both inside a task and sending its own. As root, ccache also hit from a second lane.
+
+## When lanes can share a number
+
+These details held when the manual was shortened for 0.9.0.
+
+3. The peer's `--task-user LANE=NAME`, which covers a lane and its children, or `--task-user NAME`, which covers the rest. Tasks under the second form share their files, and have a umask of 022.
+
+4. The lane's own identity. To give it a name on a host without `nss-systemd`, the task's `/etc` is a folder of links to the host's files.
+
+New tasks follow a change to an account's groups within 10 s. An account of `--task-user` that the host loses is used as it last was. Everyone with a token for a lane can read and cancel all its tasks, so give people separate lanes if that matters.
+
+It is named `allot-N`, and its user and group number is 2,100,000,000 + N on every peer. The pool draws N at random when it makes the lane, and never gives it out again. The chance that a lane shares it with one of another pool, or with one that a restore has forgotten, is 1 in 22 million for each pair.
+
+Use real accounts instead in these cases:
+
+- Two pools share storage, and their peers run in containers with only 65,536 user numbers. The numbers then lie from 30,000 to 59,999, and the chance is 1 in 30,000.
+- Two pools share storage, and have lanes from 0.5.0 or earlier, or have made over 30,000 lanes. Those lanes are numbered in order.
+- Tasks use `tar --format=ustar`, or a file server such as Lustre that refuses unknown numbers.

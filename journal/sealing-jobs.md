@@ -39,3 +39,9 @@ About 80 stories play a history that is now refused. They run unchanged at level
 Matching by content but for conflicts, `successUndone`, `SharedImages`, and the stories above. Siblings and the rounds in `Gates` must stay while stored jobs or reruns have them. `SendingOrder` and `_order.py` still spare a list whose follower comes first from a refusal. So this change deleted little, where 2,000 lines were hoped for.
 
 `JobRecord` gave its parts to `DeclaredParts` and its lanes to `Siblings`. Its state is still computed and not stored.
+
+## The protocol of jobs in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+At level 6 nothing is sealed, a request may name siblings, and a made-up key's gap is filled by content. The rounds and siblings above serve that level, its jobs, and reruns over several lanes.

@@ -72,3 +72,9 @@ Seven peers with a network and a host name each ran Open MPI and MPICH with six 
 - A gang does not outlive its peers' restarts, as no step does.
 - The judge has no ideal for gangs, so it measures their shares and does not judge them.
 - Only the first member can be entered, and shows its use.
+
+## Sizes and zones
+
+These details held when the manual was shortened for 0.9.0.
+
+All machines get the same size, so `sbatch -N3 -n7` takes three slots on each. Peers on one host count as several machines, and have the same name. Of two tasks that want the same machines, the one that has waited longer gets them all, and a task that no set of peers could hold reserves none. In a pool of over 128 peers that fit a task, each look covers a part, so it may span zones though one had room. The result lists all the hosts. Its CPU time is their sum, and its peak memory is that of the fullest.

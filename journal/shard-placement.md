@@ -53,3 +53,11 @@ only three owners in 28 of 40 draws. Visiting shards in order of reversed bits, 
 ## Still weak
 
 Small pools move more than they must. A peer of 8 holds 24 seats, but its leaving starts 35 terms and a join 49, because owners are evened out in later views.
+
+## Replication in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A peer that has no zone, or is alone in its zone in a pool of more than eight, shares a zone with nobody but is preferred only up to an even share of the seats. So a forgotten or mistyped `--zone` draws no shards. A zone of two or more peers counts in full, however small it is beside the others.
+
+The planner replaces a suspect at once. An owner on probation hands over to one of its secondaries, and keeps its seat. Other moves change one replica at a time, and owners are not evened out while a stable peer is suspect. A new peer's JVM is still cold, so it gets one shard at first, and at most doubles its number with each view.

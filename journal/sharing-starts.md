@@ -45,3 +45,13 @@ On 32 idle cores, three runs of `short-tasks` were 3.9, 6.9 and 7.7% off over 20
 The black box's `uneven-cpus` failed on a crowded machine, with three light lanes 26 to 36% over. 0.6.0 was 447% off there, on cores that were more crowded still. We guessed that a lane of one shard gains more than the 3 s that were remembered whenever its owner has no queue, and that holding it to nothing released it. A lead is now remembered up to 15 s, and a paced lane stays congested. Together these took one simulated run with [kept offers](kept-offers.md) from 12.3 to 5.6%. The scenario has not been run again.
 
 With that, half of `short-tasks` on four real peers was 8.8 and 8.5% off over 20 s, and 0.8% off over two minutes. A longer lead is also repaid for longer, which probably spoils the short windows.
+
+## How deciders keep their work small
+
+These details held when the manual was shortened for 0.9.0.
+
+An owner is short of CPU while its thread is busy, and some lane's claims have lately waited long inside the peers. Its shards then report as congested each lane whose claims spend over a quarter of their life in transit. A congested shard gets no grants, and starts tasks within its budget alone. It slows other tasks only while some lane that has CPU enough is clearly over its due.
+
+Deciders count their lanes' runs exactly, and divide those of all congested lanes by weight. A lane that is ahead of its part keeps fewer claims open on each congested shard, so that it gives its lead back in about 2 s. On an owner that has CPU enough, no lane is held back.
+
+A worker with 64 slots or 128 tasks sets its tasks' speeds in batches, a millisecond apart for each 25 tasks.

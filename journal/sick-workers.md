@@ -76,3 +76,11 @@ With a first pause of 4 s, one of three choices of the sick worker failed 16 tas
 6. **The fault swarm draws neither** a sick machine with several teams nor a health check. A tester tried real peers with a check that hung, flapped or took 8 s, beside a cancel, a time limit, a drain and a restart, and no result was lost or wrong. A failed task that awaits the check is shown as suspended, and a cancel of it waits for the check too.
 
 The tests are `SickWorkerStoriesTest` and `HealthTest`. Six of the first twelve stories failed before the change. Those on failing teams passed, and guard against the cure.
+
+## The exact rule
+
+These details held when the manual was shortened for 0.9.0.
+
+A machine that lacks a mount fails tasks at once, so its slots are always free, and it could fail a whole backlog. A peer therefore suspects itself once six commands in a row, of three teams or more, have failed within 30 s of their starts. The status names it if those lanes work elsewhere, and it takes single tasks as trials, at intervals that grow to a minute. It is cleared by any command that succeeds, or that runs twice as long as those that failed. If commands fail on over half of the pool, no machine is blamed, and the failing lanes are not held back. A team is the lane of a token, and for the admin's tasks a topmost lane, so one team cannot bring a peer under suspicion. A new peer that is sent several teams' commands starts six, and the rest once one has succeeded or run for a second.
+
+The program runs as the peer's user before the first task, once a minute, and after a task fails, with at least a second between runs. While it fails, or takes over 30 s, the peer starts no task, the status gives the first line of its output, and it is tried again every 10 s. Running tasks go on. A failed task's result waits for the next check, so keep the program quick. If that check fails, the task runs again elsewhere without using a retry, unless it runs at most once.

@@ -97,3 +97,11 @@ A job's pieces already go to their shards without waiting for each other. On sep
 ## A peer that has become slow for good
 
 Bounding what one false alarm teaches had a cost, which `NoticeStoriesTest` caught. A peer whose answers all took 400 ms more got no task for 4.5 s, as its measured distance rose by only a quarter with each answer. Three round trips in a row within 15 ms of each other now set the distance at once.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+Each peer reads from TCP how many of its packets were lost (`PacketLoss`). If most of its links keep losing some, and more than a sixth of all are lost, it puts itself on probation and answers no polls until 30 s after the last such finding. An idle worker sends too few packets to be that exact, and may do so from a twentieth. A worker ends its own probation. At most a tenth of the stable peers and a tenth of the workers stand aside in this way, or one of each.
+
+A peer that knows that it is passed over sends clients away with the header `Allot-Slow`.

@@ -144,3 +144,26 @@ A new fault does what SIGTERM does: the peers drain, and end their tasks within 
 Seed 10 failed under the scheduler on trial at `6109d245`: a pool of seven voters, all restarted, had only five of their disks and asked for `allot recover`. One disk had been damaged, and one rolled back to a copy from the run's third second. Between the two, that peer had drained behind a split and been wiped. So the copy had another disk id, and two disks were gone where the swarm counted one lost and one old.
 
 The first guess was a fault in the new identity rule, as the storm also dealt all addresses anew. The mistake was the swarm's, and 0.6.0 has it too. Every other wipe discards the machine's earlier copies, for just this reason, and the aimed drain did not. It now wipes as the others do. No limit or seed changed.
+
+## What the swarm draws, and how often
+
+These details held when the manual was shortened for 0.9.0.
+
+It then lets loose up to three storms of overlapping faults. These include crashes, shutdowns, drains after which the disk is wiped, stalls, power cuts, swapped addresses, splits, broken links, lost and reordered messages, clock jumps, and slow, full, empty, damaged or old disks. Some faults are aimed at the sender or receiver of a rare message, so that they land in the middle of a ballot or a takeover. Three storms in ten also hand peers' addresses and host names to new machines, even while those peers run, and move or copy folders. At most two disks are lost in a storm, or one in a pool of under five.
+
+A quarter of the pools also have up to 16 worker-only peers. Every fault strikes those too, and any number of them vanish, give way to new ones at their addresses, or are cut from some or all of the stable peers. In half of those that run one release, most workers have joined by token. When only workers are struck, no stable peer may be suspected.
+
+A fifth of the pools have peers of two releases, which roll forward and back during the storms. Their operator tries to finish the upgrade at any moment, even as a peer goes back. All peers run the same code, so a check of levels stands in for what the earlier release could not read.
+
+In about one seed of seven, up to three stable peers stall, sync late or send late for long enough to be relieved, and a storm follows.
+
+A quarter of the seeds end by stopping the pool peer after peer and wiping as many disks as a power cut could spare. It must then come back by itself. A tenth end with a pause of all peers that is longer than the retention, which must cost no result. Another tenth end under a retention of 30 to 180 s. All peers are then paused, powered off or cut off for twice as long while clocks jump by years, and a storm follows. No result may go before it was served that long, and all must go within 30 s after. One seed in twenty also ends with each of these, which storms all but never do:
+
+- Three replicas of a shard drain behind a split, and are wiped if they say that they are drained.
+- After a power cut, the replicas with a shard's last writes come back late, and other peers have their addresses.
+- Peers start with a member's node id, folder or address, and that member restarts.
+- A peer dies under 64 large tasks, so that their results are due at once. The network drops any message over 20 MiB, where the real one allows 1 GiB.
+
+About one seed in twelve ends with peers that stay down. Machines are replaced, shut down and stopped with leave as the manual allows. Then a peer or a zone is lost that the status names as no risk, and the pool must become whole again. One in twenty-five refounds its pool twice, and adds peers in between. As many cut a peer off while it is to stop.
+
+Storms also stop and restart peers with leave, and call that off. No process may exit after its cancel was confirmed, or go on without a request that was confirmed.

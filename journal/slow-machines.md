@@ -94,3 +94,9 @@ The sixth pool was slow before the fault too, with a p99 of 62; we did not find 
   It would have to hear two of the four and take the longer log, and `model/` would have to show that first.
 - **Replicas that acknowledge to the worker too**, and **clients that call the owner.** Each saves one hop of about 1.5 ms. The first has the worker judge a commit; the second needs the shard table in every client.
 - A disk that is slow by under 50 ms could be reported in beats in the same way. A link that loses packets but is quick does not move a quartile.
+
+## How deciders keep their work small
+
+These details held when the manual was shortened for 0.9.0.
+
+**Past slow workers.** A worker times its launches and the lateness of its timers. While their sum is over 25 ms it tells its home, and launches `true` now and then to see if it has recovered. Owners gossip these delays, and also name for 20 s any worker that answers a notice late. In each of the ways above, a lane within its share tries the other workers first. On a worker, a few cells are built at a time, those of such lanes first, and only they get the spare cells.

@@ -65,3 +65,24 @@ A peer that alone lacks a core is still relieved, and so is one that stalls with
 Only reasoned about: taking those waits out of each stall. Collections on crowded cores take 25 to 160 ms, count as no wait, and would still have marked the busiest peer.
 
 Timing every sync read the thread's CPU time twice, which was 4% of a stable peer's protocol thread in a pool of 4,000 workers. One sync in 50 ms is timed now.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A stable peer that is steadily slower than the others is **relieved**. It hands over its shards and their deciders, is no worker's home, sends clients away with `Allot-Slow`, and gets only the tasks that it asks for. It keeps its seats and its vote, so nothing is copied. The status names it and the cause.
+
+Each peer judges itself (`OwnDuties`), by figures that its neighbours send with their beats.
+
+| Cause | What is measured | Relieved after |
+| --- | --- | --- |
+| Stalls | The longest lateness of a timer in each second, less the thread's own work | About 7 s at 20 ms more than three times the neighbours' median |
+| Disk | The mean time of a sync in each second | The same |
+| Round trips | Their lower quartile, within its zone | About 4 s at 10 ms more than three times their median |
+| Silences | It is passed over within 30 s of a probation's end, or while it is tried | At once |
+
+So nobody is relieved if all are slow, nor for being busy. Stalls and syncs do not count while both it and most neighbours wait for a core for a tenth of the time. At most a quarter of the stable peers are relieved, but two of five, never more than eight, and none in a pool of three.
+
+Once it has been well for 10 s, it is tried with one shard, and gets one more every 5 s. When it has its share, its clients and workers come back. If it is slow again by then or within ten minutes, it gives up everything, and the wait doubles, up to 640 s. A restart forgets all this.
+
+Below level 7 only round trips are judged, and the slow peer is sidelined.

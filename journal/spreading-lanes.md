@@ -66,3 +66,13 @@ The swarm had missed this for two reasons. Every task that it sent had a key, si
 | The same, with a fault that delays only the news of views | 3 of 600 |
 
 Our wrong guess was that more tries would help. On a calm network a view reaches every peer before a client can turn round. With the fix, 800 seeds passed. It is too rare a find to plant as a bug, so two stories hold it.
+
+## When a lane spreads
+
+These details held when the manual was shortened for 0.9.0.
+
+| Key | Meaning |
+| --- | --- |
+| `max_waiting` | The most tasks that may wait, 20 million by default. Each of its shards takes an equal part, so a small limit can refuse a task early. |
+
+You seldom need to set `shards`. A lane that starts 3,000 tasks a second on each of its shards spreads by itself to 16 and then 64, if the pool has more peers than the lane has shards. It never narrows again, and may then hold up to 2.5 times its `max_waiting`. A lane that was given fewer than 4 shards does not spread.

@@ -74,3 +74,13 @@ Since `21e5cd9` tasks are stopped at different times, so the peer can outlive on
 **Problem.** The black box found run logs and results up to 3.8 s apart on a task's slowed time, in `rolling-restart` on 2 of 4 seeds. Both were wrong. The log gave a change of speed the time of the line before it. A result dated an overdue sleep back as if at full speed, forgot all but 128 changes, and left free time out of its mean speed.
 
 c03224a8 dates each change when it is made, and `RunClock` keeps what it needs to date a late end. `TaskRunTest` holds each case. On real processes, with the machine's load between 20 and 57 on 32 cores, `rolling-restart` then passed on seeds 1 to 4, with 9,110 results.
+
+## What a command loses while its peer stalls
+
+These details held when the manual was shortened for 0.9.0.
+
+A command runs on while its peer is stalled, as under SIGSTOP, until its lease ends after about 10 s. It is then suspended until the peer is back in touch, which costs it nothing. Up to 256 MiB of each output stream wait on disk until the peer is back. A command must wait for the peer only if it prints more than that, the disk is full or hung, the stall began in the middle of a read of its output, or it has reached its memory ceiling. A peer whose disk hangs can still suspend, signal and kill its commands.
+
+That wait does not count toward its time limit, as the kernel cannot tell whether its other processes depend on the one that waits. Nor is it charged, except as far as the command used more CPU time than it would otherwise pay for, as when one process computes while another waits.
+
+- **With no freezer,** tasks are suspended by SIGSTOP, which they can see and undo. A shell with job control that gets no CPU for 1 s can go on to its next line, and a parent such as `script` that gets none for 5 s can stay stopped. If such a peer stalls until 3 s after the lease's end, its tasks are killed, and run again.

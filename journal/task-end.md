@@ -39,3 +39,13 @@ A task that leaves a daemon, such as `ssh-agent` or Gradle's, now holds its slot
 **What stayed.** The five patterns and three methods that looked for background work are gone. A listed command that ends in `&` still gets a `wait` added, since that work is the whole task: it needs no limit, and its exit code counts. `BashParser` stays, as it says where a command ends and whether it only changes its own shell.
 
 **Tests.** 13 of the 17 cases of `TaskEndTest` failed before the change. `SpeedTest.aSlowedTasksLeftoversGetTheirWholeGraceOnTheCpu` covers slowing.
+
+## Edge cases of leftovers and grace periods
+
+These details held when the manual was shortened for 0.9.0.
+
+Processes that outlive the main one are **leftovers**. They have the task's grace period to end, but at least 1 s. Any that are still there are then killed, and the task fails with a reason that names them. So a script must `wait` for longer work, and for any whose exit code matters. If leftovers are meant to die with the task, as a server or a build daemon is, give `--kill-leftovers`. They are then killed at once, and the task can still succeed.
+
+A cancel, the time limit, an eviction or a stopping peer sends SIGTERM to all the task's processes, so that they can save their work. Any that are left after its **grace period** get SIGKILL. That is 10 s, unless `--grace` sets another of up to 5 minutes, but a stopping peer waits no longer than its own `--grace`. The task is charged meanwhile.
+
+The grace period leaves out the time that a task loses by being slowed or suspended, but grows at most tenfold by that.

@@ -96,3 +96,37 @@ and since Linux 6.12 it confines signals too. Someone has to make its system cal
 
 Landlock can only allow, so each task lists the folders on the way to every secret and allows their other entries. In these runs one of them
 was a crowded `/tmp`. It also does not see `prlimit`, with which a task could kill any process of its account; a seccomp filter of nine instructions closes that.
+
+## Edge cases of hidden paths and of Landlock
+
+These details held when the manual was shortened for 0.9.0.
+
+Each task runs in a **cell**, which is a set of PID, mount and IPC namespaces and cgroups. A cell holds one task at a time, and is reused only by the same lane. `ps` shows its helper processes as `allot-launcher`. A peer keeps up to 128 idle cells beyond its slots, so short tasks from more lanes than that start more slowly.
+
+Without cgroups, as is usual for `allot up` as an ordinary user, the peer logs a warning. Tasks then share the CPU by their threads, borrowers run to their end at full speed, and there is no default limit of memory. Processes and `--memory` are checked ten times a second, so a task can pass them briefly.
+
+Tasks are suspended by the freezer of cgroup v2, which most hosts with v1 also have, at `/sys/fs/cgroup/unified`. Without it the peer uses SIGSTOP, and the freezer of v1 for a task that keeps waking itself. Guarantees says what is lost with neither.
+
+On a host whose mounts are private, as without systemd, a task does not see mounts that are made after it began.
+
+A peer starts only if it can keep each hidden path hidden, even when a file there is replaced. So with namespaces, a path must be one of these:
+
+- a folder, or anything inside a hidden folder, whether or not that exists yet;
+- a file that is closed to tasks by its mode, or by that of a folder above it. Root's file with mode 600 always is. On a root peer with no `--task-user` or `--allow-account`, so is anyone's file with mode 600 or 640;
+- a file in a small folder of root's. That folder may have up to 256 entries below it, it and its folders must be root's, readable by all and writable by no task, and it must not be `/` or directly in it. A secret that Kubernetes mounts is such a file. If the path is a link, the link's folder must be like that too. A running task sees such a folder with the entries that it had when the task began.
+
+A hidden path may be a symbolic link that is pointed elsewhere, and its earlier targets stay hidden too. After the peer's start, a link is followed only if root, the peer or its target's owner made it.
+
+Peers that share a host and an account hide each other's secrets too, which they list as links in `/var/tmp/allot-UID`. To use a hidden path for something else, delete its link. An ordinary user's `allot up` or `allot peer` writes to its folder only once no running task of that account can read it.
+
+- A secret is hidden only once it is in its place. Tasks can read it under any other name whose mode allows that, and for a fraction of a second after it is moved over a hidden folder, or over a file that only its mode guarded. So write new secrets inside a hidden folder, or with mode 600.
+- It lets a peer choose where a task's pids begin, but not keep them in a range. A task that starts thousands of processes can get a pid that another task has. About a hundred are enough on a host before Linux 6.14 whose `pid_max` is 32,768.
+- With cgroup v2 since Linux 6.11, only the kernel's log tells whose fork was refused. If a peer may not read that, as in most containers, the task goes on with the error and keeps its own exit code.
+- It cannot create files directly in a folder that leads to a hidden path. With `allot up` as an ordinary user, it can write in `~/work` but not in `~`. Nor can it read what is added or replaced directly in such a folder after it began. If it fails for that, its `reason` names the file.
+- Nothing more can be hidden from it once it runs. So an ordinary user cannot start a pool or peer in a new folder until the tasks that could read it have ended. A hidden link's new target must be guarded by its mode, or lie beside the old one.
+- `/dev/shm` is the host's, and a logout empties that account's part of it unless logind has `RemoveIPC=no`.
+- It cannot connect to abstract sockets outside itself.
+- A command of `allot exec` is outside it in that sense, and so cannot signal or trace it. Use `allot signal`.
+- If the peer is killed, some of the task's processes live for about another second.
+- Its scratch folder is under `/var/tmp`. Without `CAP_SYS_PTRACE`, the peer does not count deleted files that are still open there.
+- Unless it has a lane's own identity, it cannot run 32-bit programs or use `prlimit --pid`.

@@ -114,3 +114,18 @@ The first version put each kept stream in a file, however short. A lane of five-
 4. Parking frees a capped lane's permits, so in a roll its waiting tasks pass the kept ones, which then wait frozen for room.
 5. A crash in the second after a task has exited with 129, 137 or 143 runs it again, as that may have been its machine's end.
 6. Each recovery stacks a cell's covers once more. A peer that is not root is untried, and so are a container and a real task in an image.
+
+## What a crash and a restart keep
+
+These details held when the manual was shortened for 0.9.0.
+
+A task that has run for five seconds outlives a crash of its peer, and `allot restart`, which does not wait for it. It is frozen when the peer's process ends. The next process on that data folder takes it over, with its limits and output, and it is charged once. If none comes within the lanes' `lost_after` and 30 s, it is killed. A stop, a drain and SIGTERM leave no task behind.
+
+After `allot restart`, the pool waits for the peer for the lane's `lost_after`. After a crash, it waits as for a silent peer, so a task that is under a minute old needs the peer back within about 15 s.
+
+| | A crash | `allot restart` |
+| --- | --- | --- |
+| A Slurm job, while an `srun` step runs | Ends the job's attempt | Waits for a moment with no step |
+| A command of `allot exec` | Ends that command alone | Waits for the command |
+| A task that has been told to end | Ends the attempt | Waits for it |
+| A task whose lane's `lost_after` is under a minute | Keeps it, unless that is 0 | Waits for it |

@@ -72,3 +72,23 @@ We had expected eviction to bring the wait to nothing. But clearing a machine ev
 `take-back.json` first sent its 27,600 tasks at once, to peers with no CPU cost. 0.6.0 started them all within about a second, where another harness had seen a tail of 18 s. On 400 peers, the longest wait was 85 ms so, 343 ms with a CPU cost and links of 1 ms, and 1.9 s once the tasks also came in twelve batches. In that form the 4,000 peers' longest wait is 4.8 s, and other lanes wait up to 635 ms. So the file shows the tail, but not all of it. It takes five minutes and ran in a heap of 8 GB.
 
 `busy-lanes-1000.json` cost 2.7 ms of CPU a task on real peers, and `busy-lanes-4.json` 1.7 ms. Those were single runs on four crowded cores. The figure covers all of a peer's work, so it hides much of what choosing a lane costs. The worst share error was 32% with 1,000 lanes, over one minute.
+
+## Its rules
+
+These details held when the manual was shortened for 0.9.0.
+
+The twin is one central scheduler with no delays, which runs a seed in a fraction of a second. It never knows a task's length in advance, and it takes no fault but a reweight.
+
+If it passes a workload that the peers fail, the peers could do better. It has five rules:
+
+1. Lanes start tasks in order of deadline, from a bounded lag (`lag`).
+
+2. A task that cannot be slowed is owed a start only within its lane's due, rounded up while the lane is behind (`quota`).
+
+3. Tasks are packed tightly (`pack`), and long ones stay off scarce peers that others wait for (`spare`). A wide lane keeps its room from one task to the next (`keep`).
+
+4. A wide task reserves the peer that should clear soonest and stays with it (`reserve`). Brief tasks may use that peer meanwhile (`backfill`).
+
+5. A task may start on a full peer (`slow`) if it slows only lanes that stay better off than its own (`no-harm`).
+
+It evicts preemptible borrowers, youngest first, where slowing cannot help. A victim's lane keeps 90% of its due, and loses work at no more than 1.5% of it (`budget`). A task that has been evicted ten times is spared.

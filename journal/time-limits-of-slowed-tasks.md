@@ -29,3 +29,11 @@ The turns were judged in the simulator, and are in the commit "Free the slot of 
 | Suspend it in overtime until it can have full speed | Free slots are refilled at once, so it could hold its memory for ever, with no result. |
 | Slow wide tasks by turns of all and nothing | In its turn it needs the lenders' cores too. |
 | Run it again, never slowed | That breaks the promise of one start, and it may be wider than its lane's sure share. |
+
+## Threads in lock step
+
+These details held when the manual was shortened for 0.9.0.
+
+`--time-limit` leaves out the time for which a task is suspended, or is slowed and waits for a CPU. Threads that work in lock step, as MPI ranks do, all lose what any one of them does. So for a task of several slots, the limit leaves out every moment in which one of them may have waited. It is charged for all that it uses, up to a bound.
+
+- It does not count exactly how long a task of many processes waits for a CPU. So the time that a slowed task loses is an estimate, and one that works in bursts can gain up to 5% on a time limit of ten minutes, and more on a short one.

@@ -120,3 +120,11 @@ By the recorded stages, two fifths of a slow start in the surge was its own laun
 Bursts of 90 to 120 commands of new lanes met a cold worker of 64 slots on two cores, with cancels, a drain, SIGTERM and a pause of 25 s. No task was lost or answered wrongly, and long tasks were adopted as the same attempt. Six pulls that hung, and six opens of a FIFO, held up no other launch.
 Time in the line counts toward no limit and no charge. Of 270 commands of 50 ms, 86 still failed a limit of 250 ms on those crowded cores, and 181 did on 0.8.0.
 A result's `started_at_ms` comes before the line and the launch, so `slow_start` can add up to more than the time from acceptance to it.
+
+## Which peers count as slow
+
+These details held when the manual was shortened for 0.9.0.
+
+Unless it has a `near` text, such a task passes over peers that are slow just now, if others have room. A peer is slow if its launches or answers take over 25 ms, and twice as long as those of the quickest quarter. A new or returning peer counts as slow until it has shown otherwise, which takes about two seconds. Slow peers still run backlogs.
+
+If a first attempt took 50 ms or more to begin, its result has `slow_start`, and `allot task` shows it. The metrics add up the same stages.

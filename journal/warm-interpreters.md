@@ -75,3 +75,13 @@ When every call once cost 70 ms again, the first guess was a server that kept re
 In whole runs of `benchmark.py`, `submit` made 135 and 163 calls a second, against 14 for 0.6.0 and 334 for Dask. Before lone calls were awaited, one took 26 and 28 ms, against 105 for 0.6.0 and 10.7 for Dask. `/bin/true` alone ran at 331 and 378 a second on those pools, and took 9 ms. Dask's scheduler is one thread, so the rates should come closer with more cores. That was not measured.
 
 What is left to try: each task carries 8 KB of program, which is stored on several disks; a task in a job took 3 to 11 ms longer than one in none; and a child could be forked before its task comes. [Single calls](single-calls.md) goes on from here.
+
+## Limits of fork servers
+
+These details held when the manual was shortened for 0.9.0.
+
+A peer keeps the Python that it started for a task, and forks your program's next task from it. No call ever runs in that **warm interpreter**, so none sees what an earlier task did. It starts again whenever a module that it has loaded or looked for changes on disk. Where a peer cannot keep one, as when it does not run as root, each task starts Python anew.
+
+During a task, the server's CPU time, memory and process count as that task's, and its oldest child gets the signals for the main process. Between tasks it is frozen. It is killed if it has kept another process, thread or open file, after a minute with no task, and at its first pause once it is ten minutes old.
+
+Idle servers are not charged, and may hold only memory that no running task's limit claims. A peer keeps up to four for each slot. When some must go, the lane whose servers hold the most memory loses its oldest.

@@ -39,3 +39,22 @@ The chart's call took 3 s of the first figure. Its last step lasts until each sh
 - Keeping exactly the last 200,000 characters of output moved the text under a reader who had scrolled back, at every refresh. It is now cut back to that only when it reaches 300,000.
 - Output is not a full terminal. Colours, carriage returns and backspaces are applied, but cursor moves are dropped, so a progress display of several lines repeats.
 - A lane's speed was worked out from its slots in use and its slots given up. The first is smoothed and rounded, so it read 40% where each task ran at 25%. The page now gives a lane's slowing in slots, and speeds only for tasks.
+
+## What the page shows, and its limits
+
+These details held when the manual was shortened for 0.9.0.
+
+A peer that died is named above every view for a day, also once it is back. An unfinished upgrade, and a zone whose loss would stop the pool, are named above Lanes and Peers. Peers also shows how far each stop or restart is.
+
+| Button | What it does |
+| --- | --- |
+| Rerun, on a job | Repeats its failed, lost and cancelled tasks as `JOB.rerun-1`, which mends the job. "Rerun with followers" also repeats the tasks that were cancelled behind it. For new limits, use `allot job rerun`. |
+| Rerun, on a task of no job | Repeats a task that did not succeed, unless an earlier rerun of it has yet to end. The keys are `rerun:ID`, `rerun-2:ID` and so on. |
+
+Long output is shown in parts of about 200,000 characters. "Download" saves every byte that the pool keeps, and says how many are missing.
+
+A card whose figures cannot be read again turns grey and says when they were read, and its timers stop. If the page's own peer falls silent, a warning comes within about 6 s, stays in view, and links to the same view on other peers. Each asks for the token again.
+
+The address holds the view and its filters, so you can send it to a colleague. A team's token shows only its own lanes and tasks. The token is kept only for that tab. The page needs a browser from 2024 or later.
+
+The start wait on the page runs from a task's arrival at its shard until it starts. It leaves out tasks that waited for another job, and those of limited jobs. It covers the chosen period, and is rounded up to a power of two milliseconds. The pool keeps waits by the minute for 2 hours, and by the hour for 7 days. When a shard changes owner, up to 10 s of its starts go uncounted.

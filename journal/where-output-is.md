@@ -42,3 +42,19 @@ A model tester then gave each write 3 s: 18 such tasks on three slots took 17 s 
 With the frozen disk, the 200 tasks now take 0.8 s and add no thread, and the status names the store.
 
 **A mistake.** The notes of owed copies first had no mark of their level, which changed the descriptions of two released levels. `LevelsTest` showed it.
+
+## When output is copied
+
+These details held when the manual was shortened for 0.9.0.
+
+- The peer that ran the attempt holds the first 1 MiB and the last 7 MiB until it has run for 7 more days. This is what `allot logs` reads. Once a peer holds 1 GiB of output, the lane with the most loses its oldest.
+
+A crash of the peer takes the output of running tasks that have printed under 4 KiB, and reading it then fails.
+
+`submit --wait` gets every byte, however many there are. The task waits for a reader that falls behind, and the first minute of that does not count toward its time limit.
+
+When a task ends, its peer copies the output that it keeps to the store, if the result cannot hold it all. That is up to 8 MiB of each stream. `allot logs` and the clients then read it from there if the peer is gone, and get `unavailable` while the store is away.
+
+While the store serves, the copy is made before the result. If that is slow, the task is suspended within a second, and frees its slots. A result waits 5 s at most, and none waits while the store is away or has fallen that far behind. A result that goes first says that only the peer has the rest. The peer then owes the copy, also after a restart, and makes it once the store and the lane have room. A drain, a restart or a stop waits for owed copies, except for those that lack room in their lane. A stable peer waits only until the store has taken none for 30 s.
+
+A worker-only peer's copies count toward the lane's quota, and none is made beyond it. Those of stable peers do not count. A stable peer makes none that would pass a hundredth of the quota. It learns of the others' copies about once a minute, so each may take that much at first.

@@ -106,3 +106,21 @@ The kept rules leave random workloads as they were: 14 of seeds 90001 to 90200 f
 | A preemptible lane of sleeping commands: 5% | Met, just before the merge | Not modelled | `PreemptibleStoriesTest` |
 | Take back in 5 s, unnoticed | Met. Its longest wait is 22 ms. Other lanes have a p99 of 10 ms, and at most 19. | Not run | `take-back.json` |
 | CPU with 1,000 lanes: 2 times | **Missed.** The simulator took 150 s against 55, on crowded cores. That is only a rough stand-in for real peers. | | `busy-lanes-1000.json`, `busy-lanes-4.json` |
+
+## The finer rules, with their stories
+
+These details held when the manual was shortened for 0.9.0.
+
+| Rule | Story |
+| --- | --- |
+| A lane whose whole tasks take under 10 s makes up for a wait by holding as many as it can pay for. | `GpuRepayment` |
+| On scarce peers, a lane must be half as far behind as one more task would put it ahead. | None |
+| Tasks that can make way, that fit beside the wide task, or that take under 4 s and should end in time, may use reserved room. Once one that was taken for brief has proved long, no more are let in on that guess. | `BlockedTasks`, `PeerRoomTest` |
+| A lane with a clearly earlier deadline may take reserved room. After a minute it may do so only if it has lately gone without more of its due, or its task is wider. | `Placement`, `ShortLane` |
+| Once a task's turn has come, its lane's later tasks leave it the room that they free. That is at once for a higher priority, after 2 s if it needs more slots or devices than they do, and after 20 s if it needs fewer. | `WideTask`, `PassedTask` |
+| While a wide task waits for a peer, tasks that take under 10 s may use its room under a cap or in the sure share. While it waits for room under a cap, one task of its own lane may use that. | `BlockedTasks`, `ShortLane` |
+| Clearing a peer idles slots, so a lane does it to round its due up only if it has lately been 4% short. | `WholeTask` |
+| A lane that runs 3.5 or 4 whole-machine GPU tasks on average keeps 4 peers on standby. On a large pool it keeps up to 6, the mean and its square root, as a thousandth of the peers that fit may be spare. Rounding up may idle a sixteenth of those peers. Tasks that can be slowed use their slots. They are given up after two minutes with no task. | `Standby`, `WholePeer` |
+| A task counts against a cap while it starts, and the lanes under the cap share that loss by weight. | `FullCap` |
+| A task that cannot be slowed, or that has a whole peer, keeps its slots while it is suspended. | `PausedSlots` |
+| A lane with little backlog keeps its long, wide tasks off peers that could give them only half their slots, or that are being cleared for a GPU task. It does so for a minute at most, or until it has lately been 4% short. | `WholePeer`, `WideTask` |

@@ -61,3 +61,13 @@ The simulator first ran out of 4 GB here. Each change of a task's speed cancels 
 - All 1,333 were then stopped at once. They were suspects within 6 s, and removed within 22 s. The slowest acceptance meanwhile took 40 ms. While the pool was filling, the slowest had taken 1.1 s.
 
 The black box's three scenarios ran once, two at a time, on those cores, and none passed whole. No task or holding was lost, and the slowest acceptance took 0.5 s. Six new workers ran a command within 2.4 to 3.2 s of their starts, but the first took 8.9 s, of which 3.9 s passed before it listened. In the other two scenarios, three slowed commands that sleep were charged for less than their sleep. One that we traced was charged by its logged speeds. We see no link to workers, but ran no control.
+
+## Membership in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+A worker-only member stands on no ring, and accuses nobody. It ranks the voters by rendezvous hashing, zone by zone (`Watchers`), and checks in with the first two every second, or in turn if they each watch over 400. If one is silent, it visits the next that answers after a random wait of up to 20 s, so that a zone's loss brings no burst of handshakes. If both are, it does so at once, and that voter calls it as soon as a view passes both over. A visit takes no view. It tries two more at once, and then one every 20 s. Each voter calls a worker once that has been a suspect for 2 s, and the worker visits one whose call arrives. Each answer says how lately that watcher has heard a majority, so a worker that is cut off suspends its tasks as any member does.
+
+A watcher tells the proposer, in one report, which of its workers it misses and which others visit it. It calls those that it has never heard, 32 a second, in case all the voters have moved. A worker becomes suspect when all its trusted watchers miss it and it visits nobody. That takes 3 to 4 s, or a moment if its port refuses connections. It is restored or removed like any suspect, but only 128 workers are probed at a time. Changes of workers are gathered for a millisecond for each 16 members, from 0.1 to 1 s. Changes of stable peers do not wait for that.
+
+A worker holds only an **excerpt** of the view: the configuration, the voters and owners, each shard's owner and term, and its own entry. One watcher sends it the parts that have changed (`Briefings`), so other workers' comings and goings cost it nothing. For the few calls that need every member, such as the list of peers, it borrows its home's view. Its epoch can lag for good, so an owner that refuses a call for its epoch names the view to fetch.

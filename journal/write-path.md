@@ -86,3 +86,9 @@ waited for a core at all. They were not tried on the second, whose cores waited 
 
 The saving in CPU for a task did not carry over to the second machine either: 0.118 ms against the first working commit's 0.111, run in turn, though throughput rose by 13%. Other changes lie between those commits,
 and we did not separate them. Waking the sync thread for every turn may cost more where waking is dear.
+
+## Replication in detail
+
+These details held when the manual was shortened for 0.9.0.
+
+Two batches may be in flight at once, and further work gathers in the next. With each batch, a replica stores an **undo record**: the keys that the batch touched, and their old values. It keeps them until every replica has the batch, and recent ones for up to 10 minutes. A replica that has missed batches is patched from them while the others go on. A busy shard waits for a replica that is 128 KiB behind, unless that has been silent for 0.5 s. An owner reads a long patch beside its loop. A peer gathers those for up to six shards at a time, or for two once it holds 32 MiB. Once 128 MiB wait for its disk, it takes no more batches and is patched later, and the shards that it owns take no new work. To make a read linearizable, the owner sends an empty batch, which confirms that it is still the owner.

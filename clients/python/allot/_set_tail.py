@@ -1,4 +1,4 @@
-"""The blanks after a set's JSON, which spell its files' times and its item. See docs/files.md."""
+"""The blanks after a set's JSON, which spell its times and item. See docs/internals/files.md."""
 
 import io
 import itertools
