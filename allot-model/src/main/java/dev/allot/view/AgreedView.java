@@ -43,6 +43,7 @@ public final class AgreedView implements View {
   private final List<Removal> removals;
   private final ShardTable shards;
   private final PoolConfig poolConfig;
+  private final List<Member> remembered;
   private final List<Member> gone;
   private final Ancestry ancestry;
   private final Supplier<Set<PeerId>> removedIds;
@@ -129,7 +130,8 @@ public final class AgreedView implements View {
     removals = image.removals();
     shards = image.shards();
     poolConfig = image.poolConfig();
-    gone = image.gone();
+    remembered = image.gone();
+    gone = remembered.stream().filter(AgreedView::isMissed).toList();
     ancestry = new Ancestry(epoch, image.restarts());
     removedIds =
         Suppliers.memoize(
@@ -208,19 +210,24 @@ public final class AgreedView implements View {
             .map(removed -> requireNonNull(roster.get(removed)))
             .map(removed -> asGone(removed, decree.wallMs()));
     Multiset<Member.State> seen = EnumMultiset.create(Member.State.class);
-    return Stream.concat(going, gone.stream())
+    Multiset<Member.State> seenWorkers = EnumMultiset.create(Member.State.class);
+    return Stream.concat(going, remembered.stream())
         .map(
             member ->
                 expectedBack(member, decree) || mayYetStop(member, decree, next)
                     ? member
                     : member.planning(PlannedStop.none(0)))
-        .filter(member -> member.plannedStop().requested() || !member.workerOnly())
+        .filter(member -> isMissed(member) || member.credential() != null)
         .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
         .filter(member -> !decree.forgets(member.disk()))
         .filter(
             member ->
-                member.plannedStop().requested() || seen.add(member.state(), 1) < MOST_GONE_LISTED)
+                member.plannedStop().requested() || (member.workerOnly() ? seenWorkers : seen).add(member.state(), 1) < MOST_GONE_LISTED)
         .toList();
+  }
+
+  private static boolean isMissed(Member gone) {
+    return gone.plannedStop().requested() || !gone.workerOnly();
   }
 
   /** One that never returns is given up only when no member is left to follow it. */
@@ -280,7 +287,7 @@ public final class AgreedView implements View {
         removals,
         shards,
         poolConfig,
-        gone,
+        remembered,
         stoppedVoters,
         ancestry.restarts());
   }
@@ -414,6 +421,11 @@ public final class AgreedView implements View {
   @Override
   public List<Member> gone() {
     return gone;
+  }
+
+  @Override
+  public List<Member> formerWorkers() {
+    return remembered.stream().filter(peer -> peer.credential() != null).toList();
   }
 
   @Override

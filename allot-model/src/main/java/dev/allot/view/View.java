@@ -60,6 +60,11 @@ public interface View {
     return List.of();
   }
 
+  /** The latest workers that joined by token and were removed. They can still be revoked. */
+  default List<Member> formerWorkers() {
+    return List.of();
+  }
+
   /**
    * Those that stopped in their turns and are expected back, workers too. They are among the gone.
    */

@@ -101,11 +101,22 @@ public final class PeerCalls {
   }
 
   List<Member> find(View view, String name) {
-    Set<String> ids =
-        PeerNames.peersOf(name, listOf(view).peers()).stream()
-            .map(Peers.Peer::id)
-            .collect(Collectors.toSet());
-    return known(view).filter(peer -> ids.contains(peer.id().toString())).toList();
+    return among(known(view), PeerNames.peersOf(name, listOf(view).peers()));
+  }
+
+  /** A host's name also stands for the workers that it ran before, as any may come back. */
+  List<Member> findWithFormerWorkers(View view, String name) {
+    PeerList list = listOf(view);
+    List<Peers.Peer> all =
+        Stream.concat(list.peers().withGone().stream(), view.formerWorkers().stream().map(list::gone))
+            .toList();
+    return among(
+        Stream.concat(known(view), view.formerWorkers().stream()), PeerNames.onOneHost(name, all));
+  }
+
+  private static List<Member> among(Stream<Member> peers, List<Peers.Peer> named) {
+    Set<String> ids = named.stream().map(Peers.Peer::id).collect(Collectors.toSet());
+    return peers.filter(peer -> ids.contains(peer.id().toString())).toList();
   }
 
   private static Stream<Member> known(View view) {

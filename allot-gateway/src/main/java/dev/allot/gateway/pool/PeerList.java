@@ -161,7 +161,7 @@ public record PeerList(View view, Membership.@Nullable Outlook outlook, long wal
     return describe(peer, state, peer.cordoned(), peer.sinceMs());
   }
 
-  private Peers.Peer gone(Member peer) {
+  Peers.Peer gone(Member peer) {
     return describe(
         peer, died(peer) ? "dead" : "left", view.poolConfig().cordons(peer), peer.sinceMs());
   }

@@ -15,6 +15,8 @@ import dev.allot.api.LedgerReport;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Revocation;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
@@ -59,6 +61,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two workers have joined by token. The second is for the lane `rented`, and has been stolen. */
@@ -174,11 +177,7 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(100_000);
     SimulatedHost other = join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
 
-    if (wholeToken) {
-      stage.<Revocation>call((api, reply) -> api.revokeToken("fleet", reply));
-    } else {
-      stage.<List<String>>call((api, reply) -> api.revokeWorker(thief.name(), reply));
-    }
+    revokeThief(wholeToken);
     assertThat(stage.view().member(idOf(thief))).isNull();
     thief.machine().crash();
     stage.pool.start(thief);
@@ -207,6 +206,82 @@ class JoinTokenStoriesTest {
     assertThat(thief.machine().actingCommands()).hasSize(revoked ? 0 : 1);
     stage.world.runForMs(30_000);
     assertThat(stage.task(id).state()).isEqualTo(revoked ? Task.State.LOST : Task.State.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskOutlivesItsWorkersProcess(boolean planned) {
+    String id = leaveKeptTask(planned);
+    stage.world.runForMs(5_000);
+    stage.pool.start(thief);
+    stage.world.runForMs(150_000);
+
+    assertThat(stage.task(id))
+        .matches(task -> task.state() == Task.State.SUCCEEDED && task.attempts() == 1);
+    assertThat(resultOf(stage.task(id)).chargedMs()).isBetween(200_000L, 200_100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aWorkerThatIsAwayCanBeRevokedAndNoTaskWaitsForIt(boolean planned, boolean wholeToken) {
+    String id = leaveKeptTask(planned);
+    stage.world.runForMs(30_000);
+    SimulatedHost other = join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
+    assertThat(stage.task(id).attempts()).isEqualTo(1);
+
+    revokeThief(wholeToken);
+    stage.world.runForMs(2_000);
+    assertThat(stage.task(id).host()).isEqualTo(other.name());
+    stage.pool.start(thief);
+    stage.world.runForMs(10_000);
+
+    assertThat(thief.ready()).isFalse();
+    assertThat(stage.task(id).attempts()).isEqualTo(2);
+  }
+
+  @Test
+  void aWorkerThatHasLeftIsNotListedButCanBeRevoked() {
+    stage.<Stops>call(
+        (api, reply) ->
+            api.planStops(StopRequest.Action.STOP, StopRequest.of(thief.name()), reply));
+    stage.world.runForMs(30_000);
+    stage.<Stops>call((api, reply) -> api.planStops(StopRequest.Action.CANCEL, StopRequest.ALL, reply));
+    assertThat(stage.view().gone()).isEmpty();
+
+    revokeThief(false);
+    // A client repeats a call whose answer was lost.
+    revokeThief(false);
+    stage.pool.start(thief);
+    stage.world.runForMs(10_000);
+
+    assertThat(thief.ready()).isFalse();
+    assertThat(honest.ready()).isTrue();
+  }
+
+  /** The thief's process ends, by a restart or a crash, under a command that has run 70 s of 200. */
+  private String leaveKeptTask(boolean planned) {
+    thief.machine().commands().keepsRuns = true;
+    thief.setServiceManager(() -> {});
+    TaskRequest command = TaskRequest.builder("rented").command(List.of("sleep", "200")).build();
+    String id = stage.submit(1, command).getFirst();
+    stage.world.runForMs(70_000);
+    if (planned) {
+      stage.<Stops>call(
+          (api, reply) ->
+              api.planStops(StopRequest.Action.RESTART, StopRequest.of(thief.name()), reply));
+    } else {
+      thief.machine().crash();
+    }
+    assertThat(stage.pool.await(() -> thief.peer() == null, 10_000)).isTrue();
+    return id;
+  }
+
+  private void revokeThief(boolean wholeToken) {
+    if (wholeToken) {
+      stage.<Revocation>call((api, reply) -> api.revokeToken("fleet", reply));
+    } else {
+      stage.<List<String>>call((api, reply) -> api.revokeWorker(thief.name(), reply));
+    }
   }
 
   @Test
