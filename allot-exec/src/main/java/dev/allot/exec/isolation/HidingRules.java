@@ -41,7 +41,9 @@ public final class HidingRules {
         FilePlan.of(ResolvedPath.ofAll(all, survey), List.of(), FilePlan.Viewer.USUAL, survey);
     for (Path path : all) {
       Path real = HiddenPaths.resolve(path);
-      if (folders.stream().anyMatch(real::startsWith) || isClosed(real, config.taskUsers())) {
+      boolean isKey = path.normalize().equals(config.pool());
+      // A join token may be deleted once it has served.
+      if (folders.stream().anyMatch(real::startsWith) || isClosed(real, config.taskUsers()) || (isKey && Files.notExists(real))) {
         continue;
       }
       if (Files.notExists(real)) {
@@ -50,7 +52,7 @@ public final class HidingRules {
             + " make it first, or hide a folder that holds it";
       }
       // No mode keeps an ordinary user's key from their own tasks, and every peer needs a key.
-      boolean ownKey = !TaskUser.PEER_IS_ROOT && path.normalize().equals(config.pool());
+      boolean ownKey = !TaskUser.PEER_IS_ROOT && isKey;
       if (!ownKey && !isShielded(path, plan)) {
         return "running tasks could read %s whenever it is replaced; %s"
             .formatted(

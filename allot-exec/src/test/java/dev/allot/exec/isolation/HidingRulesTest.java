@@ -44,6 +44,15 @@ class HidingRulesTest {
   }
 
   @Test
+  void aJoinTokenMayHaveBeenDeleted() throws IOException {
+    Path token = secrets.resolve("token");
+    var config =
+        new ExecConfig(folder, token, List.of(token), 1, true, TaskUsers.DEFAULT, TaskLimits.DEFAULT);
+
+    assertThat(HidingRules.objection(config)).isNull();
+  }
+
+  @Test
   void aHiddenFolderKeepsWhateverComesIntoIt() throws IOException {
     assertThat(objectionTo(secret, secrets.resolve("later"), secrets)).isNull();
   }
