@@ -64,6 +64,18 @@ On real peers: joining, bounds, secrets, files sent, collected and taken from an
 - **`Shape.PLAIN` stood for any task** in a lane's debt and sure share, and fits no worker that is bound to a lane. `Shape.ANY` does.
 - **One seed stranded new workers** whose `--join` addresses had all passed to workers with tokens, which refer nobody. That is as documented, so the swarm's operator now gives them a new `--join`.
 
+## What a tester found
+
+A model that had not written this set up pools by the manual, on real peers, and read the gate, the outlet and the desks. It found no way past the gate, and three faults around it.
+
+- **A worker that was gone could not be revoked.** The view forgot a worker as it removed it. So 20 s after a `kill -9`, `revoke-worker` said that no peer had that name, while `allot why` still named it. The worker then came back and took its task again. A stolen machine is usually switched off first. The view now keeps the latest 256 that died and 256 that left, and lists none of them. Revoking by a disk id would have no such limit, but nothing shows that id once the worker is gone.
+- **A change of identity under `allot restart` killed the kept tasks.** That was the very step for taking the key off workers, and the one for a new token. The new peer could adopt nothing, so it killed what it had recovered, and the shard waited five minutes for the old one. Under `--all`, a worker that "is no longer a member" is no failure. Letting another credential adopt would undo the rule that a worker succeeds only itself. Refusing every change would leave a worker down after a crash, wherever its token file is renewed daily. So a worker with kept runs stays with its last token, and refuses a change to or from `--key`, which is always deliberate and so halts a roll (`tasks-outlive-new-tokens`).
+- **A worker whose token had been deleted did not start**, though the manual allows that. The rule that a hidden path must exist refused it. The tests had passed, as their tokens lay in folders that only root can enter.
+
+These held: each bound, a token worker's tasks through `kill -9` and `allot restart` with their secrets, files, output and a job's token, both revocations of a worker with kept tasks, a new pool key while a worker was off, a worker's clock 400 days behind, and an outage after which the date was 40 days later. A pool of 0.8.0 with two workers rolled to this code and finished its upgrade under 535 commands, and none ran twice.
+
+After that outage a worker's next renewal came so late that it was suspected for a moment, as its pauses grow to 22 s. A job's own token can list all peers, and not only the stable ones.
+
 ## What is next
 
 1. Presigned addresses for `GetPiece` and `PutPiece` when the store is S3, so that a token's workers do not move all their bytes through the stable peers.

@@ -92,6 +92,61 @@ def tasks_outlive_crashes(stage: Stage) -> None:
 
 
 @scenario(peers=4, tree=ONE_LANE)
+def tasks_outlive_new_tokens(stage: Stage) -> None:
+    """A worker comes back with a first token, another, none, and the key. Its tasks go on."""
+    pool = stage.pool
+    (worker,) = _found(stage)
+    keyed = worker.options
+    by_token = ["--worker-only", "--label", "far"]
+
+    def start_task(mark: str) -> list[str]:
+        work = _until(stage.folder / mark)
+        task = stage.tasks.command("batch", 0, work=work, needs=["far"], at_most_once=True)
+        ids = stage.store([stage.foretell(task, "succeeded")])
+        stage.await_reports(ids, "start")
+        time.sleep(KEPT_AFTER_S)
+        return ids
+
+    def require_refusal(options: list[str], token: tuple[Path, Path] | None) -> None:
+        before = worker.options, worker.joins_with
+        pool.kill(worker)
+        worker.options, worker.joins_with = options, token
+        worker.start()
+        worker.expect_refusal()
+        pool.await_exit(worker)
+        refused = worker.exit_code() == 2 and "allot stop" in worker.said()[-400:]
+        stage.require("workers", refused, f"it says what to do: {worker.said()[-400:]}")
+        worker.options, worker.joins_with = before
+        pool.heal()
+
+    def finish(mark: str, ids: list[str]) -> None:
+        (stage.folder / mark).touch()
+        stage.finish(ids)
+        _require_once(stage, *stage.read(ids))
+        wait_until(lambda: not _processes("allot-holder"), PATIENCE_S)
+
+    pool.hand_out_token("first", [worker], "--label", "far")
+    first, worker.joins_with = worker.joins_with, None
+    ids = start_task("keyed")
+    require_refusal(by_token, first)
+    finish("keyed", ids)
+
+    pool.kill(worker)
+    worker.options, worker.joins_with = by_token, first
+    pool.heal()
+    ids = start_task("first")
+    require_refusal(keyed, None)
+    pool.hand_out_token("second", [worker], "--label", "far")
+    pool.kill(worker)
+    pool.heal()
+    assert worker.joins_with
+    worker.joins_with[0].unlink()
+    pool.kill(worker)
+    pool.heal()
+    finish("first", ids)
+
+
+@scenario(peers=4, tree=ONE_LANE)
 def tasks_end_without_a_peer(stage: Stage) -> None:
     """One task ends as its peer dies, and keeps its result. One is killed then, and runs again."""
     (worker,) = _found(stage)

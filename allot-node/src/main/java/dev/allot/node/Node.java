@@ -126,12 +126,18 @@ public final class Node implements AutoCloseable {
     DataFolder data = own(DataFolder.open(config.data(), log));
     own(new FolderWatch(data, crash));
     config.checkHiddenPaths();
+    NettyLoop loop = own(new NettyLoop(crash));
+    ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
+    expectEnd = runner::expectEnd;
+    List<Path> imagesInUse = runner.keepRuns();
+    // A start that fails, as for a port that is still taken, must leave them to the next.
+    leaveRuns = runner.hasRecovered() ? runner::leaveRuns : leaveRuns;
+    TokenWorker.checkKindOfIdentity(config, runner.hasRecovered());
     Front front =
         keyHolder != null
             ? keyHolder
-            : TokenWorker.join(config, requireNonNull(joining), this::own, log);
+            : TokenWorker.join(config, requireNonNull(joining), runner.hasRecovered(), this::own, log);
     PeerConfig peerConfig = front.peerConfig(config, machine);
-    NettyLoop loop = own(new NettyLoop(crash));
     var network =
         own(
             new TlsNetwork(
@@ -143,11 +149,6 @@ public final class Node implements AutoCloseable {
                 log));
     RocksStore store = own(new RocksStore(data.store(), loop, log));
     StateFiles state = own(new StateFiles(data.state(), loop, log));
-    ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
-    expectEnd = runner::expectEnd;
-    List<Path> imagesInUse = runner.keepRuns();
-    // A start that fails, as for a port that is still taken, must leave them to the next.
-    leaveRuns = runner.hasRecovered() ? runner::leaveRuns : leaveRuns;
     runner.useImages(
         own(
             new PeerImages(

@@ -15,19 +15,35 @@ import dev.allot.peer.Peer;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The front of a worker that joins by token. It has no key but its own, and serves no API. */
 record TokenWorker(OwnCredential credential, NodeConfig.Joining options) implements Front {
+  /** Between a key and a token it becomes a new peer, which could only kill the last one's runs. */
+  static void checkKindOfIdentity(NodeConfig config, boolean hasRuns) throws IOException {
+    Path credential = config.data().resolve(OwnCredential.FILE);
+    boolean byToken = config.joining() != null;
+    if (hasRuns && Files.exists(credential) != byToken) {
+      throw new MisconfiguredException(
+          "its last process has left tasks, which a change to %s would kill; start it as before, and end it with `allot stop` first"
+              .formatted(byToken ? "--join-token" : "--key"));
+    }
+    if (!byToken) {
+      Files.deleteIfExists(credential);
+    }
+  }
+
   /** On its first start, it waits until the pool has given it a certificate. */
   static TokenWorker join(
-      NodeConfig config, NodeConfig.Joining options, Consumer<AutoCloseable> own, Log log)
+      NodeConfig config, NodeConfig.Joining options, boolean hasRuns, Consumer<AutoCloseable> own, Log log)
       throws IOException {
     var desks = new DeskClient(config.listen(), config.join());
     own.accept(desks);
     try {
-      var credential = new OwnCredential(config.data(), config.key(), options.ca(), desks, log);
+      var credential = new OwnCredential(config.data(), config.key(), options.ca(), hasRuns, desks, log);
       own.accept(credential);
       return new TokenWorker(credential, options);
     } catch (OwnCredential.Refused e) {

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  * folder, and renews them. The machine's own clock plays no part in that.
  */
 public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, AutoCloseable {
-  private static final String FILE = "credential.pem";
+  public static final String FILE = "credential.pem";
   private static final int MOST_FILE_BYTES = 64 << 10;
   private static final long LOOK_MS = 100;
   private static final long RENEW_BEFORE_MS = WorkerAuthority.LIFETIME.toMillis() / 3;
@@ -94,8 +94,8 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
   private long triedAtMs = nowMs() - LONGEST_PAUSE_MS;
   private long waitMs;
 
-  /** With no credential of that token in the folder, it waits until a stable peer has given one. */
-  public OwnCredential(Path data, Path tokenFile, Path caFile, DeskClient desks, Log log)
+  /** With no credential of that token in the folder, it waits until a stable peer has given one. Only the last credential can adopt the runs that its process has left, so a new token waits for a start without any. */
+  public OwnCredential(Path data, Path tokenFile, Path caFile, boolean hasRuns, DeskClient desks, Log log)
       throws IOException {
     this.file = data.resolve(FILE);
     this.desks = desks;
@@ -107,6 +107,9 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
     if (kept != null
         && (token == null
             || kept.grant().credential().serial() == JoinTerms.serialOf(Tokens.hash(token)))) {
+      held = kept;
+    } else if (kept != null && hasRuns) {
+      log.say("--join-token is new, but this worker keeps its last one for the tasks that it has taken over; to change it, run `allot stop` for it and start it again");
       held = kept;
     } else {
       held = enrol(requireNonNull(token), authoritiesIn(caFile));
