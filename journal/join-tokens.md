@@ -72,6 +72,8 @@ A model that had not written this set up pools by the manual, on real peers, and
 - **A change of identity under `allot restart` killed the kept tasks.** That was the very step for taking the key off workers, and the one for a new token. The new peer could adopt nothing, so it killed what it had recovered, and the shard waited five minutes for the old one. Under `--all`, a worker that "is no longer a member" is no failure. Letting another credential adopt would undo the rule that a worker succeeds only itself. Refusing every change would leave a worker down after a crash, wherever its token file is renewed daily. So a worker with kept runs stays with its last token, and refuses a change to or from `--key`, which is always deliberate and so halts a roll (`tasks-outlive-new-tokens`).
 - **A worker whose token had been deleted did not start**, though the manual allows that. The rule that a hidden path must exist refused it. The tests had passed, as their tokens lay in folders that only root can enter.
 
+The swarm found a sound worker's call at the gate. One that had leave to stop while a pool of three halted asked for the status, to wait for an idle moment as a stable peer does. At SIGTERM it already skipped that wait, and now it always does.
+
 These held: each bound, a token worker's tasks through `kill -9` and `allot restart` with their secrets, files, output and a job's token, both revocations of a worker with kept tasks, a new pool key while a worker was off, a worker's clock 400 days behind, and an outage after which the date was 40 days later. A pool of 0.8.0 with two workers rolled to this code and finished its upgrade under 535 commands, and none ran twice.
 
 After that outage a worker's next renewal came so late that it was suspected for a moment, as its pauses grow to 22 s. A job's own token can list all peers, and not only the stable ones.

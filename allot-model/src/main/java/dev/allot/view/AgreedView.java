@@ -222,7 +222,9 @@ public final class AgreedView implements View {
         .filter(member -> !decree.forgets(member.disk()))
         .filter(
             member ->
-                member.plannedStop().requested() || (member.workerOnly() ? seenWorkers : seen).add(member.state(), 1) < MOST_GONE_LISTED)
+                member.plannedStop().requested()
+                    || (member.workerOnly() ? seenWorkers : seen).add(member.state(), 1)
+                        < MOST_GONE_LISTED)
         .toList();
   }
 

@@ -136,7 +136,8 @@ public final class Node implements AutoCloseable {
     Front front =
         keyHolder != null
             ? keyHolder
-            : TokenWorker.join(config, requireNonNull(joining), runner.hasRecovered(), this::own, log);
+            : TokenWorker.join(
+                config, requireNonNull(joining), runner.hasRecovered(), this::own, log);
     PeerConfig peerConfig = front.peerConfig(config, machine);
     var network =
         own(

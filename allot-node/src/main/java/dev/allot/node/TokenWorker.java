@@ -38,12 +38,17 @@ record TokenWorker(OwnCredential credential, NodeConfig.Joining options) impleme
 
   /** On its first start, it waits until the pool has given it a certificate. */
   static TokenWorker join(
-      NodeConfig config, NodeConfig.Joining options, boolean hasRuns, Consumer<AutoCloseable> own, Log log)
+      NodeConfig config,
+      NodeConfig.Joining options,
+      boolean hasRuns,
+      Consumer<AutoCloseable> own,
+      Log log)
       throws IOException {
     var desks = new DeskClient(config.listen(), config.join());
     own.accept(desks);
     try {
-      var credential = new OwnCredential(config.data(), config.key(), options.ca(), hasRuns, desks, log);
+      var credential =
+          new OwnCredential(config.data(), config.key(), options.ca(), hasRuns, desks, log);
       own.accept(credential);
       return new TokenWorker(credential, options);
     } catch (OwnCredential.Refused e) {

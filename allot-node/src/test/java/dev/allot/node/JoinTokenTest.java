@@ -406,7 +406,8 @@ class JoinTokenTest {
   private OwnCredential credentialIn(Path data) throws IOException {
     var desks = new DeskClient(freeAddress(), join);
     opened.push(desks);
-    return new OwnCredential(data, folder.resolve("token"), folder.resolve("ca"), false, desks, log);
+    return new OwnCredential(
+        data, folder.resolve("token"), folder.resolve("ca"), false, desks, log);
   }
 
   private Path credentialFile() {

@@ -15,18 +15,24 @@ final class IdleWatch {
 
   private final Loop loop;
   private final PoolApi api;
+  private final boolean workerOnly;
   private boolean watching;
   private boolean asking;
   private boolean quiet;
   private long busyAtMs;
 
-  IdleWatch(Loop loop, PoolApi api) {
+  IdleWatch(Loop loop, PoolApi api, boolean workerOnly) {
+    this.workerOnly = workerOnly;
     this.loop = loop;
     this.api = api;
   }
 
   /** Each call also asks again, so it must be repeated. */
   boolean hasCome() {
+    // No other peer's result needs a worker, and it may make no call.
+    if (workerOnly) {
+      return true;
+    }
     if (!watching) {
       watching = true;
       busyAtMs = loop.nowMs();

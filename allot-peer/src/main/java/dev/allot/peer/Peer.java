@@ -58,7 +58,10 @@ public final class Peer implements Network.Listener {
     api = new PeerApi(() -> present);
     plannedStop =
         new StopReconciler(
-            world, () -> present, new IdleWatch(world.loop(), api), this::exitWithLeave);
+            world,
+            () -> present,
+            new IdleWatch(world.loop(), api, config.workerOnly()),
+            this::exitWithLeave);
     present = new Incarnation(config, world, orphans, plannedStop::viewChanged, this::ended);
   }
 
@@ -173,7 +176,7 @@ public final class Peer implements Network.Listener {
   public void stop(long graceMs, Consumer<Exit> then) {
     boolean isLeaving = draining || idleWatch != null;
     if (idleWatch == null) {
-      idleWatch = new IdleWatch(world.loop(), api);
+      idleWatch = new IdleWatch(world.loop(), api, config.workerOnly());
       onExit = then;
     }
     Duties duties = present.duties();
@@ -207,9 +210,7 @@ public final class Peer implements Network.Listener {
     boolean read = !world.runner().outputAwaited() || world.loop().nowMs() >= readersUntilMs;
     if (duties.worker.idle() && read) {
       life.membership.leave();
-      if (idleWatch != null
-          && life.membership.halting()
-          && (config.workerOnly() || idleWatch.hasCome())) {
+      if (idleWatch != null && life.membership.halting() && idleWatch.hasCome()) {
         exit(Exit.STOPPED);
       }
     }

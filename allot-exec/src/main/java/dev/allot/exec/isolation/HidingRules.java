@@ -43,7 +43,9 @@ public final class HidingRules {
       Path real = HiddenPaths.resolve(path);
       boolean isKey = path.normalize().equals(config.pool());
       // A join token may be deleted once it has served.
-      if (folders.stream().anyMatch(real::startsWith) || isClosed(real, config.taskUsers()) || (isKey && Files.notExists(real))) {
+      if (folders.stream().anyMatch(real::startsWith)
+          || isClosed(real, config.taskUsers())
+          || (isKey && Files.notExists(real))) {
         continue;
       }
       if (Files.notExists(real)) {

@@ -47,7 +47,8 @@ class HidingRulesTest {
   void aJoinTokenMayHaveBeenDeleted() throws IOException {
     Path token = secrets.resolve("token");
     var config =
-        new ExecConfig(folder, token, List.of(token), 1, true, TaskUsers.DEFAULT, TaskLimits.DEFAULT);
+        new ExecConfig(
+            folder, token, List.of(token), 1, true, TaskUsers.DEFAULT, TaskLimits.DEFAULT);
 
     assertThat(HidingRules.objection(config)).isNull();
   }

@@ -108,7 +108,8 @@ public final class PeerCalls {
   List<Member> findWithFormerWorkers(View view, String name) {
     PeerList list = listOf(view);
     List<Peers.Peer> all =
-        Stream.concat(list.peers().withGone().stream(), view.formerWorkers().stream().map(list::gone))
+        Stream.concat(
+                list.peers().withGone().stream(), view.formerWorkers().stream().map(list::gone))
             .toList();
     return among(
         Stream.concat(known(view), view.formerWorkers().stream()), PeerNames.onOneHost(name, all));

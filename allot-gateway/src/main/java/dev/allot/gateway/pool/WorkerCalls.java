@@ -100,7 +100,9 @@ public record WorkerCalls(
 
   private List<Member> named(View view, String name) {
     List<Member> workers =
-        peers.findWithFormerWorkers(view, name).stream().filter(peer -> peer.credential() != null).toList();
+        peers.findWithFormerWorkers(view, name).stream()
+            .filter(peer -> peer.credential() != null)
+            .toList();
     if (workers.isEmpty()) {
       throw ApiException.invalid(
           "peer: '%s' did not join by token, and has the pool key".formatted(name));

@@ -94,8 +94,13 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
   private long triedAtMs = nowMs() - LONGEST_PAUSE_MS;
   private long waitMs;
 
-  /** With no credential of that token in the folder, it waits until a stable peer has given one. Only the last credential can adopt the runs that its process has left, so a new token waits for a start without any. */
-  public OwnCredential(Path data, Path tokenFile, Path caFile, boolean hasRuns, DeskClient desks, Log log)
+  /**
+   * With no credential of that token in the folder, it waits until a stable peer has given one.
+   * Only the last credential can adopt the runs that its process has left, so a new token waits for
+   * a start without any.
+   */
+  public OwnCredential(
+      Path data, Path tokenFile, Path caFile, boolean hasRuns, DeskClient desks, Log log)
       throws IOException {
     this.file = data.resolve(FILE);
     this.desks = desks;
@@ -109,7 +114,8 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
             || kept.grant().credential().serial() == JoinTerms.serialOf(Tokens.hash(token)))) {
       held = kept;
     } else if (kept != null && hasRuns) {
-      log.say("--join-token is new, but this worker keeps its last one for the tasks that it has taken over; to change it, run `allot stop` for it and start it again");
+      log.say(
+          "--join-token is new, but this worker keeps its last one for the tasks that it has taken over; to change it, run `allot stop` for it and start it again");
       held = kept;
     } else {
       held = enrol(requireNonNull(token), authoritiesIn(caFile));

@@ -245,7 +245,8 @@ class JoinTokenStoriesTest {
         (api, reply) ->
             api.planStops(StopRequest.Action.STOP, StopRequest.of(thief.name()), reply));
     stage.world.runForMs(30_000);
-    stage.<Stops>call((api, reply) -> api.planStops(StopRequest.Action.CANCEL, StopRequest.ALL, reply));
+    stage.<Stops>call(
+        (api, reply) -> api.planStops(StopRequest.Action.CANCEL, StopRequest.ALL, reply));
     assertThat(stage.view().gone()).isEmpty();
 
     revokeThief(false);
@@ -258,7 +259,9 @@ class JoinTokenStoriesTest {
     assertThat(honest.ready()).isTrue();
   }
 
-  /** The thief's process ends, by a restart or a crash, under a command that has run 70 s of 200. */
+  /**
+   * The thief's process ends, by a restart or a crash, under a command that has run 70 s of 200.
+   */
   private String leaveKeptTask(boolean planned) {
     thief.machine().commands().keepsRuns = true;
     thief.setServiceManager(() -> {});

@@ -18,7 +18,10 @@ import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.pool.PeerNames;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.membership.message.Petition;
 import dev.allot.peer.Peer;
+import dev.allot.sim.check.GateCheck;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.workload.format.Workload;
 import java.time.Duration;
@@ -83,6 +86,28 @@ class StopRequestStoriesTest {
     assertThat(stage.states(later)).containsOnly(Task.State.SUCCEEDED);
     assertThat(stage.runs(run -> ids.contains(run.id()))).hasSize(atMostOnce ? 3 : 6);
     assertThat(processes()).isEqualTo(before);
+  }
+
+  @Test
+  void aWorkerThatHasLeaveAsThePoolHaltsGoesWithoutACall() {
+    form(peers(3, 1), peers(1, 0).asWorkerOnly());
+    SimulatedHost worker = stage.pool.host(3);
+    stage.world.watch(new GateCheck());
+    stage.submit(1, sleep("a", HOUR_MS));
+    stage
+        .world
+        .network()
+        .lose(
+            sent ->
+                sent.body() instanceof MembershipMessage.Petitions batch
+                    && batch.petitions().stream().anyMatch(Petition.Resignation.class::isInstance));
+    plan(Action.STOP, StopRequest.of(worker.name()));
+    assertThat(stage.pool.await(() -> stages().contains("granted"), 30_000)).isTrue();
+
+    stage.pool.host(2).shutDown(HOUR_MS);
+    stage.world.runForMs(Stops.LINGER.toMillis() + 3_000);
+
+    assertThat(worker.stoppedWithLeave()).isTrue();
   }
 
   @Test
