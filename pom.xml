@@ -36,7 +36,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine/>
     <!-- Simulations make garbage quickly, and no pause can disturb them. Each planted bug compiles a peer of its own. -->
-    <simulation.flags>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:ReservedCodeCacheSize=1500m</simulation.flags>
+    <simulation.flags>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:ReservedCodeCacheSize=1500m ${simulation.compiler}</simulation.flags>
+    <simulation.compiler/>
     <!-- Tests with this tag take long, or need many cores. `.ci/run` runs them too, with -DexcludedGroups=none. -->
     <excludedGroups>sweep</excludedGroups>
   </properties>
