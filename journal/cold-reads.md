@@ -34,6 +34,10 @@ On the pool of [the next entry](a-day-of-history.md), with its tables dropped fr
 
 So no gain was shown. This disk answers in well under a millisecond, and the cores were the limit. The later peers had also just restarted, and were sweeping their jobs. In 8 s of such load a protocol thread made one `pread` of a table, and in 5 s of expiry 32 of any file, with 17 calls of `readahead`. So the 14 MB are probably RocksDB's reading ahead for scans, which was not confirmed.
 
+## On real stores with a tiny cache
+
+The black box's pools are too small to leave the cache. So a tester built peers with a cache of 128 KB, tables of 256 KB, and a compaction after every four. `quick-restarts`, `jobs`, `after-in-faults`, `live-backup`, `priorities` and `expiry` each passed once on that build, in which the busiest peers read over a thousand times beside the loop. A reading of the rehearsed code found no change of state that a miss could cut short.
+
 ## What still waits
 
 - A new owner reads its shard's journal, and the first page of each queue. Later pages are read ahead.

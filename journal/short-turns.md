@@ -84,6 +84,33 @@ At 20,000 offered it finished 5,100 a second, against 8,800 in that run. The sim
 **The backlogs that run next to nothing had come first.** In one surge on four crowded cores, with three workers, we read each lane's slots twice a second. On the warm pool, the two that had 10 and 40% of their due after 10 s had averaged 3.9 and 3.2 times it until then, and so were paying that back.
 The other four under 90% were at 80% or more. On the new pool one had averaged 14 times its due, and most of the rest had barely begun, as storing took 38 s. A small lane waited up to 5.9 s there.
 
+## With and without the committed window
+
+A tester ran one build with four settings side by side, six times, on the quiet VM, and moved them round its cores. `blackbox/surge overload` had three cores for its three peers, and 15 s for each phase. `short-tasks` had four peers on eight cores and half its load, and the last 17 of 45 s counted. These are medians and ranges, with rates in thousands a second and a small lane's p99 in ms.
+
+| Window; slices | 20,000 offered | Its p99 | Ten times that | Its p99 | `short-tasks` |
+| --- | --- | --- | --- | --- | --- |
+| 1 s; 20 ms, as before | 14.8 (13.7 to 17.2) | 587 | 16.4 (16.1 to 16.9) | 612 | 31.6 (29.0 to 35.1) |
+| **100 ms; 4 ms** | 17.6 (14.2 to 18.4) | 252 | 14.8 (11.8 to 19.1) | 444 | 29.7 (27.0 to 34.1) |
+| 100 ms; 20 ms | 18.4 (16.2 to 19.3) | 322 | 15.5 (12.5 to 16.8) | 416 | |
+| 250 ms; 4 ms | 18.1 (15.8 to 25.0) | 323 | 18.1 (11.5 to 20.8) | 547 | |
+
+So on a quiet host the window costs nothing near the capacity, and perhaps a tenth far beyond it. It stays.
+
+Six more runs set this build beside 0.8.0. In five of them, the host withheld one to four cores.
+
+| | 20,000 offered, by run | Ten times that | Its p99 | `short-tasks`, by run |
+| --- | --- | --- | --- | --- |
+| 0.8.0 | 13.6, 14.4, 19.9, 18.3, 17.0, 21.5 | 14.3 (5.7 to 15.9) | 820 to 3,284 | 24.6, 32.7, 40.9, 33.7, 30.5, 42.4 |
+| This build | **7.0**, 11.3, 15.3, **6.0**, **5.3**, 21.2 | 15.9 (13.8 to 18.2) | 231 to 460 | 17.8, 22.6, 26.6, 30.5, 26.6, 31.9 |
+| Without the window | Not run | | | 20.4, 22.4, 30.1, 32.5, 24.3, 29.9 |
+
+**Two losses are real, and neither is explained.**
+
+- On a host that stalls, the pool near its capacity finished a third to a half of what 0.8.0 did, in three runs of six. We suspected the window, which shrinks without end if every claim takes over 100 ms while other work keeps the thread busy. But four kinds of stalls in the simulator showed no such loss. On three crowded cores without the optimising compiler, one run each gave 6,600 a second with it and 6,000 without.
+  A guard that widens the window when the rate falls by 15% gained nothing in the simulator, and was not merged ("Widen the window on claims when it costs the rate"). The next trial should stall the host on purpose, with and without the window.
+- `short-tasks` was 9 to 35% under 0.8.0 in every run, with or without the window. A task took 69 to 98 µs of the protocol threads, against 52 to 75, and 61 to 156 µs of the optimising compiler, against 41 to 112. These peers were under a minute old.
+
 ## The lost rate of `short-tasks`
 
 An earlier trial found this release 12 to 22% under 0.8.0. Side by side, in the first three-run table above, it was 22% under, level, and 13% over. For each task, the protocol threads took 65 to 68 µs, against 54 to 74, and the peers allocated 36 to 48 KB, against 31 to 47.

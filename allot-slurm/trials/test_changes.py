@@ -106,3 +106,10 @@ class Changes(SlurmTestCase):
         self.until(lambda: states() == ["CANCELLED", "COMPLETED", f"{job}|CANCELLED"], 30)
         self.assertEqual(len(self.ok(f"sacct -XnP -j {job} -o JobID,JobIdRaw").split()), 2)
         self.assertEqual(len(self.ok(f"sacct -XnP -j {job}_2 -o JobIdRaw").split()), 1)
+
+    def test_snakemakes_poll_finds_how_each_array_has_ended(self) -> None:
+        good = self.send("-J snake -a 1-2 --wrap true")
+        bad = self.send("-J snake -a 1-2 --wrap 'test $SLURM_ARRAY_TASK_ID = 2'")
+        poll = "sacct -X --parsable2 --noheader --format=JobIdRaw,State --name snake"
+        self.until(lambda: {f"{good}|COMPLETED", f"{bad}|FAILED"} < set(self.ok(poll).split()), 30)
+        self.assertEqual(len(self.ok(poll).split()), 6)
