@@ -66,12 +66,29 @@ The tickets come from the pool's sealing key. The protocol's own random numbers 
 
 Seven peers with a network and a host name each ran Open MPI and MPICH with six ranks on three machines, by `sbatch` and by `allot submit`. torchrun and Lightning had four ranks on two. With a member's peer killed under Open MPI, the job began again on three machines 14 s later, and completed with five ranks. A job whose member was cut off for 35 s went on as the same attempt, and lost none of its ranks' 480 lines.
 
+## What a tester found
+
+A model that had not written this ran three stable peers and nine workers in three zones, each with its own network. Six of the workers had joined by token.
+
+- **A further member replaced the first one's output.** Its `sleep` ends by a kill, so it copied its empty streams to the file store, under the attempt's names. Once the first machine was gone, so was the output of an attempt that had failed. Workers without the pool key were refused, and logged that for every gang. Further members now copy nothing.
+- **A cancel could lose the charge and the output.** A first member that has ended no longer answers the owner's questions. If another took 2 s more to report, the task was "cancelled while its peer did not answer", at no charge. The owner now waits while all members are trusted.
+- `allot drain` did not list a gang on its further members, and `squeue`'s `%B` and `sstat`'s `MaxRSSNode` named all hosts.
+
+These held, and left no process on any member:
+
+- A first or further member's peer was killed, stopped, cut off, drained or restarted. Each gave one result, with no two attempts at once. After a minute's run, a silence of 27 s cost no attempt, though a stable peer died meanwhile.
+- Twenty gangs of six or seven of the nine machines, and thirty of two, all finished while each stable peer was killed in turn. The charges of the thirty added up to their lane's spending in the ledger, and the ranks of each began within 0.73 s.
+- A cancel, a time limit and an eviction gave every process on every machine SIGTERM and its grace period.
+- A pool at level 6 refused the field by name.
+
 ## What is left open
 
 - A lane that has nothing in the pool for a minute is forgiven its lead.
 - A gang does not outlive its peers' restarts, as no step does.
 - The judge has no ideal for gangs, so it measures their shares and does not judge them.
 - Only the first member can be entered, and shows its use.
+- Ranks can see and kill their member's `sleep`, so `srun pkill sleep` fails the task.
+- `sbatch -N2 -w one` is refused, where Slurm adds a second node.
 
 ## Sizes and zones
 

@@ -92,3 +92,11 @@ class Machines(SlurmTestCase):
         self.until(lambda: not self.ok(f"squeue -h -j {job}"))
         self.assertEqual((self.work / "ends").read_text().splitlines()[-1], "ended 1")
         self.assertEqual(self.ok(f"sacct -nXP -j {job} -o state,nnodes"), "COMPLETED|4\n")
+
+    def test_the_first_machine_is_the_batch_host(self) -> None:
+        job = self.ok("sbatch --parsable -N4 -J wide --wrap 'touch began; sleep 900'").strip()
+        self.addCleanup(self.ok, f"scancel {job}")
+        self.until((self.work / "began").exists)
+        first, hosts = self.ok(f"squeue -h -j {job} -o '%B %N'").split()
+        self.assertEqual(hosts.split(","), [first] * 4)
+        self.assertEqual(self.ok(f"sstat -nP -j {job} -o maxrssnode").strip(), first)

@@ -216,6 +216,11 @@ public record Task(
         && result.reason().startsWith(SKIPPED);
   }
 
+  /** Whether that peer has this running task, or a part of it. */
+  public boolean runsOn(String peer) {
+    return members != null ? members.contains(peer) : peers != null && peers.getLast().equals(peer);
+  }
+
   public Task withRequest(@Nullable TaskRequest shown) {
     return withRequest(shown, tags);
   }

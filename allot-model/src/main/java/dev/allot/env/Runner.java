@@ -221,6 +221,11 @@ public interface Runner {
       return with(speed, jobId, attemptsSkipped, rank, members);
     }
 
+    /** Whether it only keeps a cell for a gang's first member. */
+    public boolean idles() {
+      return crew != null && crew.rank() > 0;
+    }
+
     /** Its task's id, with its rank if it is a further member. */
     public String runName() {
       return Crew.runName(taskId(), crew == null ? 0 : crew.rank());

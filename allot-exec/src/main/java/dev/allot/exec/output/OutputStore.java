@@ -159,6 +159,10 @@ public final class OutputStore implements AutoCloseable {
    */
   public Map<Output.Stream, LongOutput> offer(
       RunOutput output, Runner.Exit exit, @Nullable FileSupply files) {
+    if (output.launch().idles()) {
+      // Its empty streams would replace the first member's, which have the same names.
+      return Map.of();
+    }
     boolean mayRunAgain =
         exit.killed()
             || (exit.peerFault() != null

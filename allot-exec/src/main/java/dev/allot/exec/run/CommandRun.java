@@ -10,7 +10,6 @@ import dev.allot.api.Output;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
-import dev.allot.env.Crew;
 import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
@@ -179,8 +178,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   /** Null unless it is a further member of a task on several machines. */
   public @Nullable String memberTicket() {
-    Crew crew = launch.crew();
-    return crew == null || crew.rank() == 0 ? null : crew.self().ticket();
+    return launch.idles() ? requireNonNull(launch.crew()).self().ticket() : null;
   }
 
   public Entrance entrance() {

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
+import dev.allot.env.Crew;
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
@@ -45,7 +47,7 @@ class TaskEndTest {
   @Nested
   class WithNoIsolation extends RunnerCase {
     @Test
-    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResult() {
+    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResultButOnlyByItsFirstMachine() {
       List<String> kept = new CopyOnWriteArrayList<>();
       var source = new AtomicReference<EndedStream.Source>();
       peer.runner.useFileStore(
@@ -68,6 +70,11 @@ class TaskEndTest {
       for (String script : List.of("printf failed; false", "printf succeeded")) {
         peer.run(TestRunner.shell("a", script).toBuilder().retries(1).build());
       }
+      var mate = new Crew.Mate("here", new Address("here", 1), 1, "ticket");
+      Runner.Launch member =
+          TestRunner.launch(TestRunner.shell("a", "false").toBuilder().retries(1).build(), null)
+              .among(new Crew(1, List.of(mate, mate)));
+      peer.start(member).exit().join();
       assertThat(kept).containsExactly("failed", "");
     }
 

@@ -338,7 +338,7 @@ public final class Claims {
     boolean answered = unconfirmed.remove(claim.number()) == null;
     unconfirmed.put(claim.number(), new Unconfirmed(claim.task(), loop.nowMs()));
     outbox.repeat(requireNonNull(claim.worker()), checkOf(claim));
-    return answered;
+    return answered || (claim.gang() != null && gangs.awaitsOnlyLiveMembers(claim));
   }
 
   /** Records the task as cancelled. An attempt that its worker has not reported costs nothing. */

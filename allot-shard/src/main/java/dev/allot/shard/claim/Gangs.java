@@ -408,6 +408,12 @@ public final class Gangs {
         && !waitsForHeirs(claim);
   }
 
+  /** Whether its first member has ended, and so answers no more, while no other is silent. */
+  boolean awaitsOnlyLiveMembers(Claim claim) {
+    return rollOf(claim).ended.containsKey(0)
+        && claim.workers().stream().allMatch(router.view()::trusts);
+  }
+
   /** Null if its first member is lost. */
   @Nullable Outcome outcomeOf(Claim claim, BooleanSupplier atMostOnce) {
     return isPresent(gangOf(claim).getFirst())

@@ -17,6 +17,7 @@ import dev.allot.env.Crew;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskId;
 import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Fabric;
@@ -192,6 +193,18 @@ class GangStoriesTest {
   }
 
   @Test
+  void itIsListedOnEachOfItsMachinesAndNoOther() {
+    String id = submit(gang("a", 3, 600_000));
+    stage.world.runForMs(3_000);
+    Task task = stage.task(id);
+
+    assertThat(stage.pool.hosts())
+        .filteredOn(host -> task.runsOn(requireNonNull(host.peer()).id().toString()))
+        .map(SimulatedHost::machine)
+        .containsExactlyInAnyOrderElementsOf(members(id).stream().map(Stage.Run::machine).toList());
+  }
+
+  @Test
   void aCancelEndsAllMembers() {
     String id = submit(gang("a", 5, 600_000));
     stage.world.runForMs(3_000);
@@ -199,6 +212,39 @@ class GangStoriesTest {
     assertThat(stage.<Task>call((api, reply) -> api.cancel(id, reply)).state())
         .isEqualTo(Task.State.CANCELLED);
     assertThat(members(id)).hasSize(5).allMatch(run -> run.toMs() <= stage.world.nowMs());
+  }
+
+  @Test
+  void aCancelChargesItsRunThoughAMemberIsSlowToEnd() {
+    String id = submit(gang("a", 3, 600_000));
+    stage.world.runForMs(10_000);
+    PeerId slow = requireNonNull(stage.pool.host(member(id, 1).machine().index()).peer()).id();
+    long untilMs = stage.world.nowMs() + 5_000;
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                stage.world.nowMs() < untilMs
+                    && envelope.from().equals(slow)
+                    && envelope.body() instanceof OwnerMessage.Report report
+                    && !report.outcomes().isEmpty());
+
+    Result result = resultOf(stage.<Task>call((api, reply) -> api.cancel(id, reply)));
+    assertThat(result.reason()).isEqualTo("cancelled while running");
+    assertThat(result.chargedMs()).isBetween(3 * 9_000L, 3 * 11_000L);
+  }
+
+  @Test
+  void aCancelDoesNotWaitForTheRemovalOfASilentMember() {
+    String id = submit(gang("a", 3, 600_000));
+    stage.world.runForMs(10_000);
+    stage.world.network().split(List.of(member(id, 1).machine()));
+    long askedAtMs = stage.world.nowMs();
+
+    assertThat(stage.<Task>call((api, reply) -> api.cancel(id, reply)).state())
+        .isEqualTo(Task.State.CANCELLED);
+    assertThat(stage.world.nowMs() - askedAtMs).isLessThan(8_000);
   }
 
   @ParameterizedTest

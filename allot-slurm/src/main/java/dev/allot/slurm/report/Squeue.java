@@ -141,7 +141,7 @@ public final class Squeue implements SlurmProgram {
             job ->
                 job.host().isEmpty() || job.awaitsItsNode() ? "(" + job.reason() + ")" : job.host())
         .add("N nodelist", "NODELIST", SlurmJob::host)
-        .add("B batchhost", "EXEC_HOST", job -> job.host().isEmpty() ? "n/a" : job.host())
+        .add("B batchhost", "EXEC_HOST", job -> job.host().isEmpty() ? "n/a" : job.firstHost())
         .add("Y schednodes", "SCHEDNODES", _ -> NULL)
         .add("D numnodes", "NODES", SlurmJob::nodes)
         .add("C numcpus", "CPUS", SlurmJob::cpus)

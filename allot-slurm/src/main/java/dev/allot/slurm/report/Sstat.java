@@ -87,7 +87,7 @@ public final class Sstat implements SlurmProgram {
             .add("JobID", -12, row -> row.line().job().id() + row.line().suffix())
             .add("MaxRSS", 10, row -> Sacct.size(requireNonNull(row.task().peakMemoryMb()), "K"))
             .add("AveRSS", 10, row -> Sacct.size(requireNonNull(row.task().memoryMb()), "K"))
-            .add("MaxRSSNode", 10, row -> row.line().job().host())
+            .add("MaxRSSNode", 10, row -> row.line().job().firstHost())
             .add("MaxRSSTask", 10, _ -> 0)
             .add("Nodelist", 20, row -> row.line().job().host())
             .add("NTasks", 8, _ -> 1);

@@ -101,7 +101,7 @@ public final class DrainCommand extends Subcommand {
       String host = PeerNames.only(peer, client.peers()).host();
       return client
           .tasks(TaskQuery.ALL.inStates(Set.of(Task.State.RUNNING)).onHost(host))
-          .filter(task -> task.peers() != null && task.peers().getLast().equals(peer))
+          .filter(task -> task.runsOn(peer))
           .toList();
     } catch (ApiException _) {
       return null;
