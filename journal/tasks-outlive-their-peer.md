@@ -20,9 +20,9 @@ The kernel counts the references. A zygote ends when its connection closes, and 
 | --- | --- | --- |
 | A successor is asked about young runs too. | A crash would repeat every run of under a minute. | `ASK_NO_SUCCESSOR_FOR_A_YOUNG_RUN` |
 | Without a known heir, a young run is not waited for. | Brief tasks of a dead machine would run again late. | `TAKE_SILENCE_FOR_AN_HEIR`, `aPeerThatKeepsNothingIsNotWaitedFor` |
-| A restart is no stop. | The shard would give up the runs that the peer has left on purpose. | `END_KEPT_RUNS_AT_A_RESTART`, and a story for the shard's part, which the swarm missed up to seed 130 |
+| A restart is no stop. | The shard would give up the runs that the peer has left on purpose. | `END_KEPT_RUNS_AT_A_RESTART`, and `KeptRunsRulesTest` for the shard's part, which the swarm missed up to seed 130 |
 | A restart waits for each run that is not kept. | It would kill young runs, and those in a step. | `RESTART_UNDER_A_RUN_THAT_IS_NOT_KEPT` |
-| Runs are sealed before the last look, so `srun` waits in the socket's queue. | A step could begin after the peer has resigned. | `KeptRunTest`, for the seal itself. A short search of the swarm did not catch a restart that never seals. |
+| Runs are sealed before the last look, so `srun` waits in the socket's queue. | A step could begin after the peer has resigned. | `KeptRunTest`, for the seal itself, and `KeptRunsRulesTest` for a restart that never seals, which the swarm missed |
 | The outcome is kept until it is recorded, and no longer. | A run that ended just before the exit would run again. | `SAVE_NO_OUTCOME`, `KEEP_A_RECORDED_OUTCOME` |
 | The vigil outlasts the shard's wait. | The janitor would kill what the pool still waits for. | `KILL_KEPT_RUNS_TOO_SOON` |
 | The clock stands from the janitor's stamp. | The absence would be charged, and count toward the time limit. | `CHARGE_FOR_THE_PEERS_ABSENCE`; `SAVE_NO_CLOCK` and `RUN_ON_AFTER_A_CRASH` in `model/adopt.pml` |
@@ -106,6 +106,30 @@ The first version put each kept stream in a file, however short. A lane of five-
 
 `no_process_outlives` and `AdoptionCheck` were loosened at first. The former now demands silence from a peer's death until a later process logs that the run goes on. The latter checks each heir that a shard names against the views.
 
+## What a tester found
+
+A model that had not written the change tried it on three stable peers and three workers. One worker ran as `nobody`, with only a delegated cgroup of version 2. It found no lost output and no wrong result.
+
+| Trial | Result |
+| --- | --- |
+| Four `kill -9` of the root worker and the ordinary one, under 24 tasks | None started twice. Output, errors, `--stdout` files, collected files, 150 kB of input, images, and Slurm jobs between steps were whole. `submit --wait` got 12.8 million lines in order. A warm Python finished its call. |
+| Limits in the same trial | Memory limits held. A time limit of 20 s ended at a charge of 20.0 and 20.1 s. |
+| An exit, and a cancel, while the peer was away | The exit code and output were kept. The cancelled task was not charged. |
+| 140 tasks of 5 to 8 s under six kills, two of them during a start or just after | No task ran to its end twice. Those that ran again had been under 4.5 s old. |
+| `allot restart` under an `srun` step | It waited for the step. `exec`, `signal` and `cancel` then worked on the kept tasks. |
+| A return with 8 slots in place of 24 | Three tasks of 8 slots went on at a third of their speed. |
+| SIGTERM, also before admission, a drain, and `allot down` after a kill | No process was left. |
+| A worker that never returned | Its task stood still from the kill, ran elsewhere 13 s later, and was gone after 39 s with its cgroups. |
+
+Four checks were weaker than they looked.
+
+- No test failed if a restart never sealed its runs. On the simulator's fast network, the removal follows the last look before a step can begin. With 5 to 75 ms of delay, 8 of 15 runs lose their task to that bug.
+- `AdoptionCheck` took any other incarnation for a present heir, even a predecessor, or a stranger if neither had a node id.
+- `no_process_outlives` took a later process's ending of a suspended run for its resumption.
+- `kept-tasks-end-with-their-peer` gave a stopped worker's tasks as long to go as a vigil would have taken to kill them, and did not ask that any task had been kept.
+
+`StoppedPeerTest`'s child once ended with no word, and **the cause is not known**. The test had dropped the child's errors and exit code, and now shows both. No path of the child's own ends it without a line, and the kernel logged no kill of a JVM for memory. Each kill in the runner is of its own unreaped child, or of a process that it has just listed or checked. So the guess is a signal from outside, on a busy shared machine with only 32,768 pids.
+
 ## What is open
 
 1. **A job in an `srun` step** ends with a crash, and a restart waits for a moment between steps. The ranks' output passes through the peer's memory. A step of one rank could write to `srun`'s own pipes, and its keeper's replies could be saved as a cell's are.
@@ -113,7 +137,8 @@ The first version put each kept stream in a file, however short. A lane of five-
 3. **Young cells** stay frozen, and are not killed, until the successor comes or the vigil ends.
 4. Parking frees a capped lane's permits, so in a roll its waiting tasks pass the kept ones, which then wait frozen for room.
 5. A crash in the second after a task has exited with 129, 137 or 143 runs it again, as that may have been its machine's end.
-6. Each recovery stacks a cell's covers once more. A peer that is not root is untried, and so are a container and a real task in an image.
+6. Each recovery stacks a cell's covers once more. A container is untried.
+7. SIGTERM in the first second or two of a peer's start ends it as a crash does, so the tasks that it was to recover stay frozen until their vigil ends. No handler can cover the JVM's own start.
 
 ## What a crash and a restart keep
 

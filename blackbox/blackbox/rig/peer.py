@@ -154,6 +154,8 @@ class Peer:
         running: set[tuple[str, int]] = set()
         frozen: dict[tuple[str, int], float] = {}
         for file in self._run_logs:
+            # A later process that ends one of these has not let it go on.
+            inherited = set(suspended)
             for kind, micros, peer, id, attempt, rest in _RUN_LINE.findall(file.read_text()):
                 run, key, at = (id, int(attempt), peer), (id, int(attempt)), int(micros) / 1e6
                 if kind == "V":
@@ -167,7 +169,8 @@ class Peer:
                     yield LoggedStart(*run)
                 elif kind == "P":
                     suspended[key] = peer, at
-                elif key in suspended:
+                elif key in suspended and (kind == "R" or key not in inherited):
+                    inherited.discard(key)
                     yield Pause(*key, *suspended.pop(key), at)
                 elif kind == "R" and key in frozen:
                     yield Pause(*run, frozen.pop(key), at)

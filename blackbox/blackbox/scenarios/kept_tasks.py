@@ -232,10 +232,16 @@ def kept_tasks_end_with_their_peer(stage: Stage) -> None:
     time.sleep(1)
     before = ticks.read_text().count(killed.host)
     time.sleep(3)
-    stage.require("lease", ticks.read_text().count(killed.host) == before, "its tasks stand still")
+    still = ticks.read_text().count(killed.host) == before > 0
+    stage.require("lease", still, "its tasks have run, and stand still")
+    held = len(_processes("allot-holder"))
+    stage.require("tidy", held >= killed.slots, f"they are kept meanwhile, by {held} holders")
     stage.pool.await_ready(stopped)
     stopped.terminate()
     stage.pool.await_exit(stopped)
+    # Well before a vigil would end them too.
+    ended = wait_until(lambda: len(_processes("allot-holder")) <= killed.slots, VIGIL_S / 3)
+    stage.require("tidy", ended, "the stopped worker's tasks end with it")
 
     def left() -> list[int]:
         return _processes("sleep", "allot-holder", "allot-janitor")

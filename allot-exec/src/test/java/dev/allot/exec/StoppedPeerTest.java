@@ -58,8 +58,8 @@ class StoppedPeerTest extends RunnerCase {
   void noOutcomeOrTimeDependsOnWhenThePeerLooks() throws Exception {
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
     Process child = TestRunner.startJava(Peer.class, folder.resolve("stopped"), signs);
-    try (BufferedReader lines = child.inputReader()) {
-      assertThat(lines.readLine()).isEqualTo("running");
+    try (var _ = child.inputReader()) {
+      assertThat(nextLine(child)).isEqualTo("running");
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
       await(() -> Files.exists(signs.resolve("ended")) && Files.exists(signs.resolve("filled")));
@@ -67,9 +67,9 @@ class StoppedPeerTest extends RunnerCase {
       onHost("kill -CONT $1", child.pid());
       child.getOutputStream().close();
 
-      End ended = End.parse(lines.readLine());
-      End blocked = End.parse(lines.readLine());
-      End running = End.parse(lines.readLine());
+      End ended = End.parse(nextLine(child));
+      End blocked = End.parse(nextLine(child));
+      End running = End.parse(nextLine(child));
       assertThat(running.code()).isEqualTo(137);
       assertThat(running.killed()).isTrue();
       assertThat(running.ownMs()).isGreaterThan(STOP_MS);
@@ -87,8 +87,8 @@ class StoppedPeerTest extends RunnerCase {
   void orphansAndFullPipesLeaveTheTimesTrue() throws Exception {
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
     Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs);
-    try (BufferedReader lines = child.inputReader()) {
-      assertThat(lines.readLine()).isEqualTo("running");
+    try (var _ = child.inputReader()) {
+      assertThat(nextLine(child)).isEqualTo("running");
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
       for (int task = 0; task < Patient.SCRIPTS.size(); task++) {
@@ -100,7 +100,10 @@ class StoppedPeerTest extends RunnerCase {
       onHost("kill -CONT $1", child.pid());
       Files.createFile(signs.resolve("continued"));
 
-      List<End> ends = lines.lines().limit(Patient.SCRIPTS.size()).map(End::parse).toList();
+      List<End> ends = new ArrayList<>();
+      while (ends.size() < Patient.SCRIPTS.size()) {
+        ends.add(End.parse(nextLine(child)));
+      }
       assertThat(ends).extracting(End::code).containsExactly(0, 0, 0, 0, 0);
       for (int task = 0; task < 4; task++) {
         long markedMs =
@@ -136,14 +139,22 @@ class StoppedPeerTest extends RunnerCase {
   void outputKeepsItsOrderThroughManyStalls() throws Exception {
     Process child = TestRunner.startJava(Reader.class, folder.resolve("stopped"));
     try (BufferedReader lines = child.inputReader()) {
-      assertThat(lines.readLine()).isEqualTo("running");
+      assertThat(nextLine(child)).isEqualTo("running");
       while (!lines.ready() && child.isAlive()) {
         onHost("kill -STOP $1; sleep 0.15; kill -CONT $1; sleep 0.05", child.pid());
       }
-      assertThat(lines.readLine()).isEqualTo(Reader.LINES + " in order");
+      assertThat(nextLine(child)).isEqualTo(Reader.LINES + " in order");
     } finally {
       child.destroyForcibly();
     }
+  }
+
+  private static String nextLine(Process child) throws IOException, InterruptedException {
+    String line = child.inputReader().readLine();
+    if (line == null) {
+      throw new AssertionError("the child's output ended, and it exited with " + child.waitFor());
+    }
+    return line;
   }
 
   private record Stall(long lengthMs, long uncountedMs) {}
@@ -153,8 +164,8 @@ class StoppedPeerTest extends RunnerCase {
     String script =
         printer + " & : >$1/mark$2;" + " until [ -e $1/continued ]; do sleep 0.05; done";
     Process child = TestRunner.startJava(Patient.class, folder.resolve("stopped"), signs, script);
-    try (BufferedReader lines = child.inputReader()) {
-      assertThat(lines.readLine()).isEqualTo("running");
+    try (var _ = child.inputReader()) {
+      assertThat(nextLine(child)).isEqualTo("running");
       long stoppedAtMs = System.currentTimeMillis();
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
@@ -166,7 +177,7 @@ class StoppedPeerTest extends RunnerCase {
       long livedMs = System.currentTimeMillis() - modifiedMs(signs.resolve("began0"));
       Files.createFile(signs.resolve("continued"));
 
-      return new Stall(lengthMs, livedMs - End.parse(lines.readLine()).ownMs());
+      return new Stall(lengthMs, livedMs - End.parse(nextLine(child)).ownMs());
     } finally {
       child.destroyForcibly();
     }
@@ -246,17 +257,17 @@ class StoppedPeerTest extends RunnerCase {
     assumeCgroup(Cgroup.UNIFIED);
     Path signs = Folders.create(folder.resolve("signs"), "rwxrwxrwx");
     Process child = TestRunner.startJava(Squeezer.class, folder.resolve("stopped"), signs);
-    try (BufferedReader lines = child.inputReader()) {
-      assertThat(lines.readLine()).isEqualTo("running");
+    try (var _ = child.inputReader()) {
+      assertThat(nextLine(child)).isEqualTo("running");
       onHost("kill -STOP $1", child.pid());
       Files.createFile(signs.resolve("stopped"));
       TimeUnit.MILLISECONDS.sleep(STOP_MS * 2);
       onHost("kill -CONT $1", child.pid());
       child.getOutputStream().close();
 
-      assertThat(Integer.parseInt(lines.readLine())).as("MiB held").isLessThan(150);
-      assertThat(lines.readLine()).isEqualTo("0");
-      assertThat(Long.parseLong(lines.readLine())).as("ms frozen").isGreaterThan(STOP_MS);
+      assertThat(Integer.parseInt(nextLine(child))).as("MiB held").isLessThan(150);
+      assertThat(nextLine(child)).isEqualTo("0");
+      assertThat(Long.parseLong(nextLine(child))).as("ms frozen").isGreaterThan(STOP_MS);
     } finally {
       child.destroyForcibly();
     }

@@ -21,6 +21,7 @@ import dev.allot.exec.limit.Cgroup;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -180,7 +181,7 @@ public final class TestRunner implements AutoCloseable {
   }
 
   static Process startJava(Class<?> main, Object... arguments) throws IOException {
-    return new ProcessBuilder(java(main, arguments)).start();
+    return new ProcessBuilder(java(main, arguments)).redirectError(Redirect.INHERIT).start();
   }
 
   public static List<String> java(Class<?> main, Object... arguments) {

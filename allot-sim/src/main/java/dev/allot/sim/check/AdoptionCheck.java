@@ -5,8 +5,8 @@ import static dev.allot.sim.check.Promise.RECOVERY;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Range;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import dev.allot.env.Crew;
 import dev.allot.env.PeerId;
 import dev.allot.membership.message.MembershipFact;
@@ -23,7 +23,6 @@ import dev.allot.worker.Adopted;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -50,6 +49,11 @@ public final class AdoptionCheck implements Observer {
 
   private final Set<PeerId> keepingNothing = new HashSet<>();
   private long notedEpoch;
+
+  /** When each was seen in a view, by a count of views, as a restore may repeat epochs. */
+  private final Map<PeerId, Range<Long>> seen = new HashMap<>();
+
+  private long notedViews;
 
   private record Grant(int shard, long claim, PeerId heir) {}
 
@@ -98,9 +102,13 @@ public final class AdoptionCheck implements Observer {
     }
     if (view.epoch() != notedEpoch) {
       notedEpoch = view.epoch();
+      Range<Long> now = Range.singleton(++notedViews);
       for (Member member : view.members()) {
+        seen.merge(member.id(), now, Range::span);
         lives.put(member.disk(), member.id());
-        lives.put(Optional.ofNullable(member.node()), member.id());
+        if (member.node() != null) {
+          lives.put(member.node(), member.id());
+        }
       }
       Stream.concat(view.members().stream(), view.away().stream())
           .filter(member -> member.plannedStop().is(PlannedStop.Kind.RESTART))
@@ -111,14 +119,17 @@ public final class AdoptionCheck implements Observer {
   /** Only an heir lets a run of under a minute be waited for, so the shard's word is not taken. */
   private boolean isTrue(Claim.Heir heir, Claim claim) {
     Claim.Custody custody = requireNonNull(claim.custody());
-    Set<PeerId> all =
-        Sets.union(lives.get(custody.disk()), lives.get(Optional.ofNullable(custody.node())));
+    long joined = seen.getOrDefault(claim.worker(), Range.singleton(0L)).lowerEndpoint();
+    // Those that were gone before its worker joined are no heirs.
+    Stream<PeerId> all =
+        Stream.concat(Stream.of(custody.disk()), Stream.<Object>ofNullable(custody.node()))
+            .flatMap(place -> lives.get(place).stream())
+            .filter(life -> requireNonNull(seen.get(life)).upperEndpoint() >= joined);
     return switch (heir) {
       case UNKNOWN -> true;
-      case PRESENT -> all.stream().anyMatch(life -> !life.equals(claim.worker()));
+      case PRESENT -> all.anyMatch(life -> !life.equals(claim.worker()));
       case EXPECTED ->
-          all.stream()
-              .anyMatch(life -> restarting.contains(life) && !keepingNothing.contains(life));
+          all.anyMatch(life -> restarting.contains(life) && !keepingNothing.contains(life));
     };
   }
 

@@ -160,6 +160,20 @@ class KeptRunsStoriesTest {
     assertThat(resultOf(stage.task(id)).suspendedMs()).isPositive();
   }
 
+  /** On a slow network, a step's turn comes between the peer's last look and its removal. */
+  @Test
+  void noStepBeginsOnceThePeerHasResigned() {
+    for (int delayMs = 10; delayMs <= 55; delayMs += 5) {
+      stage = stageOf(lane(1), 5, 1);
+      String id = start(ONCE.toBuilder().command(List.of("stepping", "100")).build());
+      stage.world.network().setExtraDelayMicros(delayMs * 1000L);
+      restart(StopRequest.of(worker().name()));
+
+      assertSurvives(id);
+      assertThat(resultOf(stage.task(id)).suspendedMs()).isPositive();
+    }
+  }
+
   @Test
   void aPeerThatKeepsNothingIsNotWaitedFor() {
     worker().machine().commands().keepsRuns = false;
