@@ -74,6 +74,8 @@ A model that had not written this ran three stable peers and nine workers in thr
 - **A cancel could lose the charge and the output.** A first member that has ended no longer answers the owner's questions. If another took 2 s more to report, the task was "cancelled while its peer did not answer", at no charge. The owner now waits while all members are trusted.
 - `allot drain` did not list a gang on its further members, and `squeue`'s `%B` and `sstat`'s `MaxRSSNode` named all hosts.
 
+Swarm seed 1000000013 failed for a single task. The pool's date jumped 25 minutes forward after its grant, so a run of 3 s seemed old, and was parked for five minutes when its worker vanished. The owner that granted a claim now also bounds its age by its own monotonic clock. A later owner still goes by the date.
+
 These held, and left no process on any member:
 
 - A first or further member's peer was killed, stopped, cut off, drained or restarted. Each gave one result, with no two attempts at once. After a minute's run, a silence of 27 s cost no attempt, though a stable peer died meanwhile.

@@ -196,6 +196,10 @@ public final class Meter {
     return Math.round(run(claim).presumedMs(loop.nowMs()));
   }
 
+  public long openForMs(long claim) {
+    return loop.nowMs() - run(claim).openedAtMs;
+  }
+
   /** Takes what a run had used before it was opened here. */
   public void adopted(long claim, long pastMs) {
     Run run = run(claim);

@@ -94,7 +94,7 @@ public final class Adoptions {
     // A new owner only guesses when the worker fell silent, by more than a kept run's age.
     long untilMs =
         heir == Claim.Heir.UNKNOWN ? state.suspectedAtMs.getOrDefault(worker, nowMs) : nowMs;
-    long ranMs = untilMs - claim.grantedAtMs();
+    long ranMs = Math.min(untilMs - claim.grantedAtMs(), state.mostAgeMs(claim));
     if (hasLeftForGood(worker, heir) || state.patienceMs(claim, ranMs, heir) == 0) {
       return false;
     }

@@ -65,6 +65,7 @@ public final class ShardState {
   public final Map<PeerId, Long> suspectedAtMs = new HashMap<>();
 
   private Set<PeerId> silentWorkers = Set.of();
+  private final long firstClaimOfTerm;
 
   public final TaskCache cache;
 
@@ -152,6 +153,7 @@ public final class ShardState {
     isNew = journal.isEmpty();
     restore(journal);
     nextClaim = Math.max(nextClaim, term << CLAIM_BITS_IN_TERM);
+    firstClaimOfTerm = nextClaim;
   }
 
   public void follow(PoolConfig poolConfig) {
@@ -278,6 +280,15 @@ public final class ShardState {
         suspectedAtMs.putIfAbsent(worker, loop.wallMs() - USUALLY_SUSPECT_MS);
       }
     }
+  }
+
+  /**
+   * The pool's date may have jumped since the grant, which only the owner that made it can tell.
+   */
+  public long mostAgeMs(Claim claim) {
+    return claim.wasAdopted() || claim.number() < firstClaimOfTerm
+        ? Long.MAX_VALUE
+        : queueOf(claim.task()).lanePart.meter().openForMs(claim.number()) + DATE_SLACK_MS;
   }
 
   /** How long a claim that has run for this time may stay parked; 0 if not at all. */
