@@ -90,6 +90,22 @@ The waits of this run say little, as the hosts of two stable machines withheld u
 
 Does the design carry 10,000 workers, 1,000 busy lanes, 5,600 starts a second and ten million waiting tasks, on 15 stable peers? On one machine the peers alone took 24 cores, and the load was never stored. The smallest cluster gives four cores to each stable peer, and has 13 machines with up to 800 workers in one process, whose tasks are synthetic.
 
+One run of 7a5ea73f7 cost 26 core-hours. Its 1,000 lanes had weights of 1 to 3, and tasks of 1 to 27.5 s. Three more lanes each sent 20 tasks of no length a second, and timed the acknowledgement and the result, which takes a second call.
+
+| 10,010 workers, 80,080 slots | Measured | Target |
+| --- | --- | --- |
+| Tasks stored | 12.5 million in 330 s, at 57,000 a second once warm, beside the running ones | Ten million waiting |
+| Slots in use, in the last four minutes | 98.6 to 99.4%, which by the tasks' mean length is 5,600 starts a second | 5,600 |
+| Acknowledgement, in spans of 30 s after the sending | Median 31 to 97 ms, and p99 144 to 1,933 | |
+| Result, likewise | Median 68 to 222 ms, and p99 259 to 4,287 | |
+| Protocol threads of the 13 peers that kept their duties | 62 to 76% busy, and 14 to 27% before the load | Under 50%: **missed** |
+| A stable peer's memory; its folder | 780 to 1,450 MB; 550 to 710 MB | |
+| G1's pauses | Median 16 ms, and p99 62. Its remark phase took up to 234. | |
+
+**The design carries that size, but not quickly.** Every task of the three small lanes succeeded. Two stable machines lost 61 and 31% of their CPU to their hosts. The first stayed relieved. The second was passed over and relieved five times in five minutes, as it relapsed on getting its shards back.
+
+We lost that run's ledgers and single times, by giving the cluster back before we saw that their fetch had failed. So its shares are not known, and the backlogs' results were not checked. It kept no old results and no jobs, so it is not the whole target.
+
 ## The fifth question
 
 It is the first again, on the code that all these led to, and with the whole day.
