@@ -5,3 +5,4 @@ These changes are in the history and not in the tree. To take one up, cherry-pic
 | Change | Commit | What holds it back |
 | --- | --- | --- |
 | A large job is cancelled in shorter steps, several to a commit | `3f30ce329` | It compiles, and was never tested or timed. |
+| The window on claims widens when it costs the rate | `1f9f60dee` | It gained nothing in the simulator, and has no test. See [short turns](short-turns.md). |
