@@ -109,3 +109,30 @@ We lost that run's ledgers and single times, by giving the cluster back before w
 ## The fifth question
 
 It is the first again, on the code that all these led to, and with the whole day.
+
+One run of 7a5ea73f7 cost 226 core-hours. Each of 1,509,998 tasks got one right result. The waits are the benchmark's own, for all six lanes. The file of single times was fetched before it was whole, so the last column rests on four of them, and the machines' filling is not known.
+
+| Phase | Median; p99 in ms, first run | Now | Bare | Target p99 | Stable machines: computing, in the kernel, disk, idle | Their protocol thread: running; waiting for a core | Worker machines: computing, in the kernel, idle | Most of the slowest 1% went into |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle | 40; 567 | 29; 106 | 10; 15 | 60 | 13, 15, 1, 68% | 26; 3% | 7, 5, 88% | The way to the shard |
+| Surge | 397; 8,946 | 315; 2,894 | 12; 25 | 500 | 47, 25, 1, 27% | 72; 15% | 49, 29, 19% | That, refusals and launches |
+| Steady | 40; 151 | 34; **262** | 11; 27 | 60 | 18, 27, 2, 49% | 50; 11% | 33, 25, 41% | That and launches |
+| Churn | 33; 184 | 26; 164 | 11; 28 | 100 | 15, 25, 2, 56% | 45; 8% | 18, 17, 64% | That, commits and delivery |
+| Cut | 43; 610 | 29; 303 | 12; 21 | | 17, 22, 2, 52% | 48; 8% | 16, 14, 70% | That and commits |
+| Return | 82; 2,848 | 41; **3,836** | 14; 36 | 250 | 28, 26, 1, 42% | 53; 13% | 17, 15, 67% | That, refusals and commits |
+| The next five minutes | 33; 293 | 24; 103 | 11; 21 | | 17, 25, 2, 55% | 50; 8% | 14, 14, 71% | That. Half ran on machines that lost CPU to their hosts, which got 12% of all. |
+| 4,500 starts a second | 79; 579 | 34; 191 | 12; 26 | 100 | 23, 27, 2, 46% | 59; 12% | 19, 19, 61% | That and commits |
+
+The two runs had other machines, and many changes lie between them, so no gain can be given to one change. Every target is missed. The median is three to four times the limit of 8 ms, outside the surge and the return. Running stable peers were passed over 7 times, against 14.
+
+Sending a trickle to workers with a direct link was timed alone in the simulator, with 400 workers and one seed. The median fell from 9 to 7 ms, and the p99 from 20 to 18.
+
+**Shares were worse, and the steady phase with them.** From the steady phase on, the worst team was 27.1% off, which fails the benchmark's check. After the surge the backlogs were charged for 49,800 slots of 32,000, against 39,400 in the first run, so far more sleeping borrowers had been started than there were slots. They were still 42,700 in the steady phase, when the worst team was 82% off, and workers' machines were busier than in the first run. Once those had ended, shares were within 1.8 and 2.8%. We did not find why the surge started more of them. The order in which the teams arrive is drawn anew in each run, and the run of half a day, with most of the same code, was within 2.9%.
+
+## What stands in the way
+
+1. **A returning zone saturates the stable peers' protocol threads for about ten seconds.** In the third run they ran for 70% of that time and waited for a core for 20%, beside handshakes and the compiler. All 1,300 workers are admitted within seconds, and everything waits in one order behind their refilling. Admitting about 128 a second is the next thing to try, in `Proposer.draft`.
+2. **A surge starts too many borrowers,** as above. Try it with commands that compute, and with one fixed order of arrival, before changing a rule.
+3. **The protocol thread is half busy at any load,** and a start passes it six times or more. Its profile is flat: sockets and TLS take 20 to 25%, the codec about 8%, the gate for workers 5%, and rehearsed reads 4%. It is 26% busy at 120 starts a second, so most of that is the cost of waking with cold caches for one small message.
+4. **A peer that takes several shards back opens them in one turn,** which took 70 to 180 ms, and is then taken for silent. Two fifths of that was rebuilding the ring for each shard, which is gone. The rest should be spread over turns.
+5. **A job costs a start two more round trips and a commit,** which was 2 to 10 ms at the median.
