@@ -92,3 +92,7 @@ No task waits for a peer that was stopped, or that is back without it, as from a
 | Adopt | The worker is back with a parked run. The root gives the lane the run's past use, and that and 10 s for each slot go into escrow. | The shard, before the worker is told |
 
 A **parked** claim has no escrow and none of its lane's permits, and no result of the removed incarnation counts for it. The next incarnation on the same disk may ask to adopt it, and holds the run frozen, or its outcome unsent, until the answer. The log orders the adoption against a timeout and a cancel, and a restore refuses it. The adoption waits for permits and allowance, and holds up no other task. A parked or adopted claim may have started, so it is never given back as unstarted. `model/adopt.pml` checks these rules.
+
+## A planted bug that the swarm stopped finding
+
+Since runs outlive their peers, two fifths of the seeds with long runs draw restarts in place of silences, and adoption's planted bugs are found later: by seeds 62 to 223, where it was mostly 4 to 31. `FREE_A_PARKED_ITEMS_TURN` was not found by over 80 such seeds, and we did not search them all. `KeptRunsRulesTest` now plants it under the story of a limited job's parked item, which fails with it. The swarm should draw more limited jobs under silences, and then have it back.

@@ -45,7 +45,13 @@ public class KeptRunsRulesTest {
         KeptRunsStoriesTest::aPeerThatKeepsNothingIsNotWaitedFor),
     BEGIN_A_STEP_DURING_A_RESTART(
         new Patch("worker/KeptRuns", "handle.seal(wanted)", "handle.seal(false)"),
-        KeptRunsStoriesTest::noStepBeginsOnceThePeerHasResigned);
+        KeptRunsStoriesTest::noStepBeginsOnceThePeerHasResigned),
+    FREE_A_PARKED_ITEMS_TURN(
+        new Patch(
+            "shard/state/ShardState",
+            "queue.limit.inUse += sign;",
+            "queue.limit.inUse += claim.holdsSlots() ? sign : 0;"),
+        _ -> new AdoptionStoriesTest().noLaterItemOfItsJobPassesItWhetherItIsAdoptedOrLost(25));
 
     private final Patch patch;
     private final Consumer<KeptRunsStoriesTest> story;

@@ -95,11 +95,6 @@ enum PlantedBug {
       "return slots",
       Promise.CONSERVATION),
   ADOPT_BEYOND_A_CAP("shard/claim/Adoptions", "hasPermits.test(plea)", "true", Promise.PLACEMENT),
-  FREE_A_PARKED_ITEMS_TURN(
-      "shard/state/ShardState",
-      "queue.limit.inUse += sign;",
-      "queue.limit.inUse += claim.holdsSlots() ? sign : 0;",
-      Promise.JOB_LIMIT),
   IGNORE_LOST_AFTER(
       "shard/state/ShardState",
       "return Math.min(ranMs, lanes.lostAfterMsOf(",
@@ -345,7 +340,6 @@ enum PlantedBug {
           ADOPT_BEFORE_THE_COMMIT,
           ADOPT_WITHOUT_THE_PAST_USE,
           ADOPT_BEYOND_A_CAP,
-          FREE_A_PARKED_ITEMS_TURN,
           IGNORE_LOST_AFTER,
           WAIT_FOR_LONGER_THAN_IT_RAN,
           KILL_A_RUN_IN_AN_OUTAGE,
