@@ -4,6 +4,7 @@ It replaces the pool's lanes, and lets all its results expire. ALLOT_URL and ALL
 its peers and the admin token, and ALLOT_CA its certificate. Each line also has the times that
 another lane's tasks took meanwhile, in ms, as median / p90 / p99 / longest. It stops at a wrong
 answer. The rows run in the order given, on one pool, so each meets what the earlier ones left.
+During `day=SECONDS` you may kill or restart a peer.
 """
 
 import argparse
@@ -11,7 +12,7 @@ import os
 import tempfile
 from pathlib import Path
 
-from blackbox.oldpool import rows
+from blackbox.oldpool import rows, traffic
 from blackbox.oldpool.bench import Bench
 from blackbox.starts.plain import Site
 
@@ -21,9 +22,16 @@ ROWS = {
     "array": rows.array,
     "limited": rows.limited,
     "expiry": rows.expiry,
+    "day": traffic.day,
+    "pollers": traffic.pollers,
+    "backup": traffic.backup,
 }
 USUAL = [
     "jobs=1000000",
+    "results=47000000",
+    "day=60",
+    "pollers=1000",
+    "backup=1",
     "array=10000",
     "array=30000",
     "array=999999",

@@ -43,6 +43,9 @@ class Bench:
         self._site = site
         self._token = token
 
+    def new_client(self) -> PlainClient:
+        return PlainClient(self._site, self._token, LIMIT_S)
+
     def set_retention(self, retention: str) -> None:
         lanes: Json = {lane: {"weight": 1} for lane in [*TEAMS, PROBE]}
         lanes[PAUSED] = {"weight": 1, "paused": True}
@@ -51,7 +54,7 @@ class Bench:
     def send(self, count: int, task: Callable[[int], Json]) -> None:
         def some(first: int) -> None:
             numbers = range(first, min(count, first + TASKS_PER_REQUEST))
-            PlainClient(self._site, self._token, LIMIT_S).submit(list(map(task, numbers)))
+            self.new_client().submit(list(map(task, numbers)))
 
         with ThreadPoolExecutor(SENDERS) as senders:
             list(senders.map(some, range(0, count, TASKS_PER_REQUEST)))
@@ -106,7 +109,7 @@ class Bench:
         print(f"{name:48} {took / calls:8.3f} s   {spread(waits) if waits else ''}", flush=True)
 
     def _probe(self, done: threading.Event) -> list[float]:
-        client = PlainClient(self._site, self._token, LIMIT_S)
+        client = self.new_client()
         waits = []
         while not done.wait(PROBE_EVERY_S):
             began = time.monotonic()
