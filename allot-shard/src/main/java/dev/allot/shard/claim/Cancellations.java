@@ -48,6 +48,9 @@ public final class Cancellations {
   private static final int CANCELS_PER_BATCH = 200;
   private static final int BYTES_PER_BATCH = 512 << 10;
 
+  /** Small tasks go in so many shorter steps, of which each need not wait for the last to commit. */
+  private static final int STEPS_AT_ONCE = 4;
+
   /** Well inside the time for which a gateway holds the call. */
   private static final long ANSWER_WITHIN_MS = 10_000;
 
@@ -68,6 +71,8 @@ public final class Cancellations {
   private final SequencedMap<JobName, Sweep> sweeps = new LinkedHashMap<>();
 
   private boolean sweeping;
+  private int uncommittedSteps;
+  private boolean awaitsCommit;
 
   // What is left of the open batch's part of the work.
   private int cancelsLeft;
@@ -211,7 +216,8 @@ public final class Cancellations {
     if (!sweeping) {
       return;
     }
-    cancelsLeft = CANCELS_PER_BATCH;
+    int steps = batch.room() == Room.AMPLE ? STEPS_AT_ONCE : 1;
+    cancelsLeft = CANCELS_PER_BATCH / steps;
     bytesLeft = BYTES_PER_BATCH;
     for (int turns = sweeps.size(); turns > 0 && cancelsLeft > 0 && bytesLeft > 0; turns--) {
       Map.Entry<JobName, Sweep> next = sweeps.pollFirstEntry();
@@ -222,13 +228,30 @@ public final class Cancellations {
     if (batch.used() && sweeps.isEmpty()) {
       batch.afterCommit(this::sweepOn);
     } else if (batch.used()) {
-      batch.afterCommit(() -> loop.inBulk("cancels", () -> batch.guarded(this::sweepOn)));
+      boolean small = cancelsLeft == 0 && BYTES_PER_BATCH - bytesLeft < BYTES_PER_BATCH / steps;
+      awaitsCommit = ++uncommittedSteps >= steps || !small;
+      batch.afterCommit(this::stepCommitted);
+      if (!awaitsCommit) {
+        sweepOnInBulk();
+      }
     } else {
       // Even an empty batch would take some of a full disk's reserve.
       long pauseMs =
           resting() ? Math.min(restUntilMs - loop.nowMs(), LONGEST_PAUSE_MS) : LONGEST_PAUSE_MS;
       loop.afterMs(pauseMs, () -> batch.guarded(this::sweepOn));
     }
+  }
+
+  private void stepCommitted() {
+    uncommittedSteps--;
+    if (awaitsCommit) {
+      awaitsCommit = false;
+      sweepOnInBulk();
+    }
+  }
+
+  private void sweepOnInBulk() {
+    loop.inBulk("cancels", () -> batch.guarded(this::sweepOn));
   }
 
   private String reasonOf(TaskQueue queue) {
