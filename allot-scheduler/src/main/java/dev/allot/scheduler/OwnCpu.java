@@ -22,11 +22,22 @@ public final class OwnCpu {
   private static final double NARROWED = 0.25;
   private static final double WIDENED = 1.5;
 
+  /** A window that leaves less than this of the rate is narrower than the way itself. */
+  private static final double RATE_KEPT = 0.85;
+
+  private static final double FLOOR_EASED = 0.97;
+
   private final Loop loop;
   private long measuredAtMicros;
   private long usedMicros;
   private double busyPart;
   private double allowedTransitMs = MOST_TRANSIT_MS;
+  private double floorMs = LEAST_TRANSIT_MS;
+  private long endedRuns;
+
+  /** The most runs that ended in a microsecond, since the window was last wide open. */
+  private double bestRate;
+
   private long holdsBackUntilMs = Long.MIN_VALUE;
   private long shortUntilMs = Long.MIN_VALUE;
 
@@ -43,12 +54,29 @@ public final class OwnCpu {
       usedMicros = loop.busyMicros();
       measuredAtMicros += passedMicros;
       busyPart = (double) (usedMicros - beforeMicros) / passedMicros;
+      followRate((double) endedRuns / passedMicros);
+      endedRuns = 0;
       double factor =
           busyPart > SATURATED_FROM
               ? NARROWED
               : StrictMath.pow(WIDENED, (double) passedMicros / SPAN_MICROS);
-      allowedTransitMs = Math.clamp(factor * allowedTransitMs, LEAST_TRANSIT_MS, MOST_TRANSIT_MS);
+      allowedTransitMs = Math.clamp(factor * allowedTransitMs, floorMs, MOST_TRANSIT_MS);
     }
+  }
+
+  /**
+   * The window is what ends in the time allowed. So if stalls or other peers' work make every claim
+   * take longer, it shrinks without end, and a thread that others keep busy would never widen it.
+   */
+  private void followRate(double rate) {
+    bestRate = allowedTransitMs < MOST_TRANSIT_MS ? Math.max(bestRate, rate) : rate;
+    boolean costly = holdsBack() && rate < RATE_KEPT * bestRate;
+    double nextMs = costly ? 2 * allowedTransitMs : FLOOR_EASED * floorMs;
+    floorMs = Math.clamp(nextMs, LEAST_TRANSIT_MS, MOST_TRANSIT_MS);
+  }
+
+  public void runsEnded(long count) {
+    endedRuns += count;
   }
 
   /** It widens again while the thread has time to spare, as with slow disks or distant workers. */

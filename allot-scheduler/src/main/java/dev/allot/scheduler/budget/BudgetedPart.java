@@ -86,6 +86,7 @@ public final class BudgetedPart {
   private long restsUntilMs;
 
   private long changesSeen;
+  private long endsSeen;
 
   private record Pending(PartOrder.Grant grant, long untilMs) {}
 
@@ -321,6 +322,8 @@ public final class BudgetedPart {
     changesSeen = meter.changes();
     restsUntilMs = 0;
     meter.tick(nowMs - tickedAtMs);
+    owner.cpu.runsEnded(meter.endedRuns() - endsSeen);
+    endsSeen = meter.endedRuns();
     if (meter.congested()) {
       owner.cpu.claimsQueue();
     }
