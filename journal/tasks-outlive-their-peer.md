@@ -154,3 +154,9 @@ After `allot restart`, the pool waits for the peer for the lane's `lost_after`. 
 | A command of `allot exec` | Ends that command alone | Waits for the command |
 | A task that has been told to end | Ends the attempt | Waits for it |
 | A task whose lane's `lost_after` is under a minute | Keeps it, unless that is 0 | Waits for it |
+
+## A restart froze tasks that forbid it
+
+Seed 56582 showed a peer that froze a `--no-suspend` task to restart. The check sees that only in a pool of three, where the peer ends its own incarnation while it is still in touch. In larger pools the removal comes first, which the check excuses, so thousands of seeds had passed. A story with five peers showed 8.3 s of suspension there too.
+
+We could have told the check that a peer which has resigned is out of touch. But the option says "never", and 0.8.0 kept that in a restart, by waiting. So a restart now waits for such a task, up to `--task-wait`. It is still kept across a crash, where the other choice is to lose it.

@@ -327,9 +327,11 @@ public final class Worker {
     kept.seal(wanted);
   }
 
+  /** The run is frozen meanwhile, which only a crash may do to one that forbids it. */
   private boolean outlastsARestart(Execution execution) {
     return execution.started()
         && execution.run().outlivesProcess()
+        && execution.assignment.spec().resources().maySuspend()
         && lostAfterMsOf(execution) >= LEAST_PATIENCE_FOR_A_RESTART_MS;
   }
 

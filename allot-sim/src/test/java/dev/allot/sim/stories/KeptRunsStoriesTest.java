@@ -139,6 +139,23 @@ class KeptRunsStoriesTest {
   }
 
   @Test
+  void aRestartWaitsForItIfItMustNotBeSuspended() {
+    String id = start(ONCE.toBuilder().suspend(false).build());
+    restart(StopRequest.of(worker().name()));
+
+    assertSurvives(id);
+    assertThat(resultOf(stage.task(id)).suspendedMs()).isZero();
+  }
+
+  @Test
+  void oneThatMustNotBeSuspendedStillOutlivesACrash() {
+    String id = start(ONCE.toBuilder().suspend(false).build());
+    crashFor(2_000);
+
+    assertSurvives(id);
+  }
+
+  @Test
   void aYoungRunOutlivesTheRestartOfThePeerThatOwnsItsShard() {
     stage = stageOf(lane(1), 3, 1);
     List<String> ids = stage.submit(8, ONCE.toBuilder().needs(null).build());
