@@ -97,3 +97,9 @@ These held, and left no process on any member:
 These details held when the manual was shortened for 0.9.0.
 
 All machines get the same size, so `sbatch -N3 -n7` takes three slots on each. Peers on one host count as several machines, and have the same name. Of two tasks that want the same machines, the one that has waited longer gets them all, and a task that no set of peers could hold reserves none. In a pool of over 128 peers that fit a task, each look covers a part, so it may span zones though one had room. The result lists all the hosts. Its CPU time is their sum, and its peak memory is that of the fullest.
+
+## An eviction that the check did not know
+
+In seed 1000000063 a further member was evicted. The first ignored SIGTERM, and ended by itself within its grace period. The pool rightly counted an eviction and ran the task again, as the command had lost a machine. The check looked only at whether the first was stopped, and took that for a double run.
+
+It now takes an attempt for cut short if a member was stopped *before the first ended*. Every member is stopped after that, so excusing any stopped member would have excused every repeat of a preemptible gang. The result must still count the eviction.

@@ -137,7 +137,7 @@ public final class RunCheck implements Observer {
       boolean excused = mayBeRepeated(story.request(), earlier);
       earlier.takenForEvicted |= !excused;
       ONE_RESULT.require(
-          excused || (earlier.stopped && Boolean.TRUE.equals(story.request().preemptible())),
+          excused || (earlier.cutShort() && Boolean.TRUE.equals(story.request().preemptible())),
           "%s starts again as %s, with no crash or removal",
           story,
           run);
