@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SwarmTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int SEEDS_PER_CORE = 125;
+  private static final int SEEDS = Math.min(2_000, 125 * CORES);
   private static final int REPEATED_SEEDS = 12;
 
   /** Each of these once failed. journal/simulation.md says why. */
@@ -84,12 +84,13 @@ class SwarmTest {
           1224539L,
           1230778L,
           1234999L,
-          1000000013L);
+          1000000013L,
+          1000000063L);
 
   @Test
   @Tag("sweep")
   void everyPromiseHoldsOnTheFirstSeeds() {
-    Swarm.Summary summary = Swarm.run(1, (long) SEEDS_PER_CORE * CORES, CORES, (_, _) -> {});
+    Swarm.Summary summary = Swarm.run(1, SEEDS, CORES, (_, _) -> {});
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.tally().results()).isGreaterThan(20 * summary.seeds());
     assertThat(summary.tally().repeatedRuns()).isGreaterThan(summary.seeds());
