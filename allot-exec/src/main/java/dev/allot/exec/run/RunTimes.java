@@ -40,6 +40,7 @@ final class RunTimes {
   private Runner.@Nullable Launching launching;
   private long lapsedNanos;
   private long fetchNanos;
+  private long unseenNanos;
   private long vacatedAtNanos;
   private boolean storing;
   private boolean suspended;
@@ -57,13 +58,17 @@ final class RunTimes {
     askedAtNanos = now;
   }
 
-  /** So is the time from its end until its files are stored. */
+  /** So is the time from its end until its files are stored, but for its peer's absence. */
   synchronized void beginStoring() {
     storing = endedAtNanos != 0;
+    unseenNanos = Math.clamp(backAtNanos - endedAtNanos, 0, backAtNanos - leftAtNanos);
+    if (storing && unseenNanos > 0) {
+      blocked.add(unseenNanos, backAtNanos);
+    }
   }
 
   synchronized long movingFilesMs() {
-    long nanos = fetchNanos + (storing ? System.nanoTime() - endedAtNanos : 0);
+    long nanos = fetchNanos + (storing ? System.nanoTime() - endedAtNanos - unseenNanos : 0);
     return Math.ceilDiv(nanos, 1_000_000);
   }
 
