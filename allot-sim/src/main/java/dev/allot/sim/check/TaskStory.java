@@ -66,6 +66,11 @@ public final class TaskStory {
     return outcome;
   }
 
+  /** The number of the attempt that started last. */
+  public int lastAttempt() {
+    return runs.getLast().attempt;
+  }
+
   /** Whether any peer has acknowledged or started it. */
   boolean seenToExist() {
     return id != null;

@@ -22,6 +22,7 @@ import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.World;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,8 +58,9 @@ final class LongRuns {
   private final Dice dice;
   private final Consumer<String> log;
   private final List<TaskStory> stories = new ArrayList<>();
-  private final List<TaskStory> survivors = new ArrayList<>();
-  private final List<TaskStory> cutShort = new ArrayList<>();
+
+  /** Each with the attempt that must give its result. */
+  private final Map<TaskStory, Integer> survivors = new LinkedHashMap<>();
 
   LongRuns(
       SimulatedPool pool,
@@ -137,10 +139,8 @@ final class LongRuns {
                       && story.request().command() != null
                       && !story.request().command().contains(STEPPING)
                       && lostAfterMs(story) >= BRIEF_MS;
-              if (!planned && !kept) {
-                cutShort.add(story);
-              } else if (!cutShort.contains(story)) {
-                survivors.add(story);
+              if (planned || kept) {
+                survivors.putIfAbsent(story, story.lastAttempt());
               }
             });
     if (planned) {
@@ -261,7 +261,7 @@ final class LongRuns {
               if (ageMs >= WORTH_A_WAIT_MS
                   && stories.contains(story)
                   && lostAfterMs(story) >= BRIEF_MS) {
-                survivors.add(story);
+                survivors.putIfAbsent(story, story.lastAttempt());
               }
             });
     for (int left = dice.between(1, 2); left > 0; left--) {
@@ -336,10 +336,11 @@ final class LongRuns {
     RECOVERY.require(
         pool.await(() -> keptEnds().noneMatch(ended::contains), BRIEF_MS),
         "runs that have ended are kept");
-    for (TaskStory story : survivors) {
+    for (Map.Entry<TaskStory, Integer> survivor : survivors.entrySet()) {
+      TaskStory story = survivor.getKey();
       Task task = requireNonNull(story.outcome());
       PROGRESS.require(
-          task.state() == Task.State.SUCCEEDED && task.attempts() == 1,
+          task.state() == Task.State.SUCCEEDED && task.attempts() == survivor.getValue(),
           "%s did not outlast a brief silence: %s",
           story,
           task);
