@@ -7,3 +7,11 @@ Kept copies, restarts, join tokens, tasks on several machines, resting lanes, sh
 Seeds 700767, 701559, 701951 and 702023 failed with "did not outlast a brief silence". The checker was wrong. `LongRuns` kills a peer up to three times in a row, and noted only before the first kill which runs were too young to be kept. In each seed a task started between two kills, and was rightly lost after 7 to 360 ms. A later restart found its second attempt running, and demanded a result from attempt 1.
 
 The check now notes which attempt runs at each fault, and demands the result from that one. That is stricter, too: a task that had once been cut short was never judged again.
+
+## A late call at the gate
+
+In seed 702159 a stable peer logged that it had refused a worker's message, which should mean a stolen worker. A worker that had joined by token restarted, and called its earlier address to see whether its last life still ran. A stable peer had taken that address, and the network held the call until the worker was a member. The gate dropped such calls from outsiders in silence, and now does so for members too.
+
+## A worker with no door
+
+In seed 702278 addresses were dealt anew until the `--join` of a worker with a token led only to workers. One of them had the pool key, and referred it to a stable peer every 14 s. A worker with a token rightly believes no other worker, and the manual asks for stable peers in its `--join`. The swarm's operator mends a `--join` that leads nowhere, but took that worker for a door. It now does so only for workers that have the key themselves.

@@ -153,6 +153,8 @@ final class WorkerGate {
       case ClockMessage.AskDate ask -> onlyIf(isOwn(ask.replyTo(), self), ask);
       case MembershipMessage.Doubt doubt ->
           onlyIf(doubt.peers().size() <= MOST_DOUBTED && mayDoubt(self.id()), doubt);
+      // A late call to its earlier life, whose address this peer has taken.
+      case MembershipMessage.RollCall _ -> null;
       // Its answers to what was meant for a voter at its address.
       case MembershipMessage _ when self.credential() == null -> null;
       default -> routed(self, message);

@@ -158,24 +158,28 @@ final class Operator {
 
   /** As the manual says, restarts the workers outside the pool whose `--join` leads nowhere. */
   void redirectWorkers() {
-    List<Address> doors =
-        pool.hosts().stream()
-            .filter(
-                host ->
-                    !host.group().workerOnly()
-                        || (host.ready() && host.machine().credential() == null))
-            .map(host -> host.machine().address())
-            .toList();
     for (SimulatedHost host : pool.hosts()) {
       if (host.group().workerOnly()
           && host.machine().running()
           && views.latest().member(requireNonNull(host.peer()).id()) == null
-          && Collections.disjoint(host.join(), doors)) {
+          && Collections.disjoint(host.join(), doorsFor(host))) {
         log.accept("operator: gave " + host + " a new --join");
         host.machine().crash();
         pool.start(host);
       }
     }
+  }
+
+  /** Workers refer each other to the pool only if both have its key. */
+  private List<Address> doorsFor(SimulatedHost worker) {
+    boolean hasKey = worker.machine().credential() == null;
+    return pool.hosts().stream()
+        .filter(
+            host ->
+                !host.group().workerOnly()
+                    || (hasKey && host.ready() && host.machine().credential() == null))
+        .map(host -> host.machine().address())
+        .toList();
   }
 
   private void forget(SimulatedHost host, String disk) {

@@ -8,6 +8,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
@@ -100,6 +101,15 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aWorkersLateCallToItsEarlierAddressRaisesNoAlarm() {
+    stage.world.watch(new GateCheck());
+
+    forge(idOf(thief), new MembershipMessage.RollCall(0, 1, thief.machine().address(), false));
+
+    assertThatNoException().isThrownBy(() -> stage.world.runForMs(1_000));
   }
 
   @Test
