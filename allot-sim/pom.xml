@@ -25,6 +25,12 @@
       <artifactId>allot-workload</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- A planted bug recompiles its file, which may bear the annotations. -->
+    <dependency>
+      <groupId>org.immutables</groupId>
+      <artifactId>value</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <properties>

@@ -103,12 +103,7 @@ def add_stored_field(tree: Path, level: int) -> None:
 
 def add_option(tree: Path, level: int) -> None:
     """A task's `greeting` reaches its command as ALLOT_GREETING."""
-    request = java(tree, "TaskRequest")
-    request.append(r"build\(\) \{\s*return new TaskRequest\(", "greeting")
-    request.add_component("greeting", level)
-    request.replace(r"toBuilder\(\) \{\s*return builder\(lane\)", r"\g<0>.greeting(greeting)")
-    setter = "public Builder greeting(@Nullable String text) { greeting = text; return this; }"
-    request.replace(r"class Builder \{", rf"\g<0>\nprivate @Nullable String greeting;\n{setter}")
+    java(tree, "TaskRequest").add_component("greeting", level)
     process = java(tree, "ProcessSpec")
     process.append(r"of\(TaskRequest task\) \{\s*return new ProcessSpec\(", "task.greeting()")
     process.add_component("greeting", level)

@@ -3,6 +3,7 @@ package dev.allot.api;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeLimitMs set if it was changed; see {@link JobChange}
  * @param maxRunning the same
  */
+@Value.Builder
+@Built
 public record Job(
     String lane,
     String job,
@@ -184,34 +187,7 @@ public record Job(
   }
 
   public Job expectedToFinishAt(@Nullable Long atMs) {
-    return new Job(
-        lane,
-        job,
-        waiting,
-        running,
-        succeeded,
-        failed,
-        cancelled,
-        lost,
-        suspended,
-        slowed,
-        chargedMs,
-        acceptedAtMs,
-        finishedAtMs,
-        atMs,
-        state,
-        missing,
-        rerun,
-        id,
-        openParts,
-        rerunOf,
-        skipped,
-        held,
-        priority,
-        rerunId,
-        onHold,
-        timeLimitMs,
-        maxRunning);
+    return copy().expectedFinishAtMs(atMs).build();
   }
 
   private boolean endIsUnknown() {
@@ -224,5 +200,9 @@ public record Job(
       return one == null ? other : one;
     }
     return ofBoth.applyAsLong(one, other);
+  }
+
+  private JobBuilder copy() {
+    return new JobBuilder().from(this);
   }
 }

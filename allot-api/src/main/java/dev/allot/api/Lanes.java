@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,8 @@ public record Lanes(
    */
   @JsonFormat(
       shape = JsonFormat.Shape.OBJECT) // Jackson cannot read a recursive record as an array.
+  @Value.Builder
+  @Built
   public record Node(
       double weight,
       @Nullable Integer cap,
@@ -97,73 +100,31 @@ public record Lanes(
 
     /** The same node over these children; with none, a leaf. */
     public Node withChildren(Map<String, Node> children) {
-      return with(
-          children.isEmpty() ? null : children,
-          account,
-          timeLimit,
-          suspend,
-          preemptible,
-          fileQuota);
+      return copy().lanes(children.isEmpty() ? null : children).build();
     }
 
     public Node withAccount(@Nullable String name) {
-      return with(lanes, name, timeLimit, suspend, preemptible, fileQuota);
+      return copy().account(name).build();
     }
 
     public Node withTimeLimit(@Nullable String time) {
-      return with(lanes, account, time, suspend, preemptible, fileQuota);
+      return copy().timeLimit(time).build();
     }
 
     public Node withSuspend(@Nullable Boolean allowed) {
-      return with(lanes, account, timeLimit, allowed, preemptible, fileQuota);
+      return copy().suspend(allowed).build();
     }
 
     public Node withPreemptible(@Nullable Boolean allowed) {
-      return with(lanes, account, timeLimit, suspend, allowed, fileQuota);
+      return copy().preemptible(allowed).build();
     }
 
     public Node withFileQuota(@Nullable String size) {
-      return with(lanes, account, timeLimit, suspend, preemptible, size);
+      return copy().fileQuota(size).build();
     }
 
     public Node withLostAfter(@Nullable String time) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          lanes,
-          maxWaiting,
-          account,
-          timeLimit,
-          suspend,
-          preemptible,
-          fileQuota,
-          time,
-          jobsMaySubmit);
-    }
-
-    private Node with(
-        @Nullable Map<String, Node> below,
-        @Nullable String runAs,
-        @Nullable String limit,
-        @Nullable Boolean slowable,
-        @Nullable Boolean evictable,
-        @Nullable String quota) {
-      return new Node(
-          weight,
-          cap,
-          paused,
-          shards,
-          below,
-          maxWaiting,
-          runAs,
-          limit,
-          slowable,
-          evictable,
-          quota,
-          lostAfter,
-          jobsMaySubmit);
+      return copy().lostAfter(time).build();
     }
 
     /** Those that are set, by their names in the lane file. */
@@ -192,6 +153,10 @@ public record Lanes(
     @JsonIgnore
     public boolean isLeaf() {
       return children().isEmpty();
+    }
+
+    private NodeBuilder copy() {
+      return new NodeBuilder().from(this);
     }
   }
 }

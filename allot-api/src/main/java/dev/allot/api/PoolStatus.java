@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param upgrade what is left to do of an unfinished upgrade, in sentences
  * @param returned the stable members that died in the last day, and are back
  */
+@Value.Builder
+@Built
 public record PoolStatus(
     String peer,
     boolean ready,
@@ -79,24 +82,7 @@ public record PoolStatus(
   /** A part of it, in which borrowers are named only if one of the lanes shown waits for them. */
   public PoolStatus showing(List<Lane> shown, List<Trouble> told) {
     List<Borrower> named = shown.stream().anyMatch(Lane::waitsForItsShare) ? borrowers : List.of();
-    return new PoolStatus(
-        peer,
-        ready,
-        epoch,
-        peers,
-        slots,
-        slotsInUse,
-        shown,
-        shards,
-        waitingFor,
-        slotsSuspended,
-        named,
-        told,
-        slotsOpen,
-        unavailable,
-        risks,
-        upgrade,
-        returned);
+    return copy().lanes(shown).borrowers(named).troubles(told).build();
   }
 
   public List<Integer> unreachableShards() {
@@ -230,4 +216,8 @@ public record PoolStatus(
 
   /** A shard's replicas, owner first, and whether its owner is heard to serve it. */
   public record Shard(int shard, List<String> replicas, boolean serving) {}
+
+  private PoolStatusBuilder copy() {
+    return new PoolStatusBuilder().from(this);
+  }
 }

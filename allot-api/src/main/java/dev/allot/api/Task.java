@@ -3,6 +3,7 @@ package dev.allot.api;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param members the peers of a task that runs on several machines, in the order of its {@code
  *     host}
  */
+@Value.Builder
+@Built
 public record Task(
     String id,
     @Nullable String key,
@@ -226,62 +229,26 @@ public record Task(
   }
 
   public Task withRequest(@Nullable TaskRequest shown, @Nullable Map<String, String> otherTags) {
-    return with(shown, cause, null, otherTags, members);
+    return copy().request(shown).tags(otherTags).build();
   }
 
   public Task withCause(Explanation.Cause why) {
-    return with(request, why, null, tags, members);
+    return copy().cause(why).build();
   }
 
   public Task withUse(Use use) {
-    return with(request, cause, use, tags, members);
+    return copy()
+        .cpuMs(use.cpuMs())
+        .memoryMb(use.memoryMb())
+        .peakMemoryMb(use.peakMemoryMb())
+        .slots(use.slots())
+        .memoryLimitMb(use.memoryLimitMb())
+        .steps(use.steps())
+        .build();
   }
 
   public Task withMembers(List<String> all) {
-    return with(request, cause, null, tags, all);
-  }
-
-  private Task with(
-      @Nullable TaskRequest shown,
-      Explanation.@Nullable Cause why,
-      @Nullable Use use,
-      @Nullable Map<String, String> otherTags,
-      @Nullable List<String> allPeers) {
-    return new Task(
-        id,
-        key,
-        lane,
-        state,
-        acceptedAtMs,
-        attempts,
-        result,
-        job,
-        peers,
-        shown,
-        suspended,
-        speed,
-        command,
-        submitter,
-        host,
-        startedAtMs,
-        earlierAttempts,
-        stdoutFile,
-        stderrFile,
-        why,
-        position,
-        jobId,
-        otherTags,
-        send,
-        inputFrom,
-        use == null ? cpuMs : Long.valueOf(use.cpuMs()),
-        use == null ? memoryMb : Long.valueOf(use.memoryMb()),
-        use == null ? peakMemoryMb : Long.valueOf(use.peakMemoryMb()),
-        use == null ? slots : Integer.valueOf(use.slots()),
-        use == null ? memoryLimitMb : Long.valueOf(use.memoryLimitMb()),
-        use == null ? steps : use.steps(),
-        timeLimitMs,
-        maxRunning,
-        allPeers);
+    return copy().members(all).build();
   }
 
   /** Every state but waiting and running is final. */
@@ -292,5 +259,9 @@ public record Task(
     FAILED,
     CANCELLED,
     LOST
+  }
+
+  private TaskBuilder copy() {
+    return new TaskBuilder().from(this);
   }
 }

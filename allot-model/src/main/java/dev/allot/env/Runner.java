@@ -2,6 +2,7 @@ package dev.allot.env;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Built;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output.Stream;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** Runs tasks' commands as processes. */
@@ -140,6 +142,8 @@ public interface Runner {
    * @param attemptsSkipped the numbers that are left to attempts which a restore may have forgotten
    * @param crew null unless the task is on several machines
    */
+  @Value.Builder
+  @Built
   record Launch(
       TaskName name,
       long acceptedAtMs,
@@ -197,19 +201,19 @@ public interface Runner {
     }
 
     public Launch withSpeed(double first) {
-      return with(first, jobId, attemptsSkipped, rank);
+      return copy().speed(first).build();
     }
 
     public Launch inJob(long id) {
-      return with(speed, id, attemptsSkipped, rank);
+      return copy().jobId(id).build();
     }
 
     public Launch skipping(int attempts) {
-      return with(speed, jobId, attempts, rank);
+      return copy().attemptsSkipped(attempts).build();
     }
 
     public Launch ranked(Rank next) {
-      return with(speed, jobId, attemptsSkipped, next);
+      return copy().rank(next).build();
     }
 
     /** Higher than that of any earlier attempt of the task. */
@@ -218,7 +222,7 @@ public interface Runner {
     }
 
     public Launch among(@Nullable Crew members) {
-      return with(speed, jobId, attemptsSkipped, rank, members);
+      return copy().crew(members).build();
     }
 
     /** Whether it only keeps a cell for a gang's first member. */
@@ -229,33 +233,6 @@ public interface Runner {
     /** Its task's id, with its rank if it is a further member. */
     public String runName() {
       return Crew.runName(taskId(), crew == null ? 0 : crew.rank());
-    }
-
-    private Launch with(double first, long job, int skipped, Rank next) {
-      return with(first, job, skipped, next, crew);
-    }
-
-    private Launch with(double first, long job, int skipped, Rank next, @Nullable Crew members) {
-      return new Launch(
-          name,
-          acceptedAtMs,
-          attempt,
-          sender,
-          process,
-          policy,
-          slots,
-          devices,
-          laneId,
-          account,
-          memoryMb,
-          askedMemoryMb,
-          first,
-          job,
-          imagePinned,
-          after,
-          skipped,
-          next,
-          members);
     }
 
     public String taskId() {
@@ -283,6 +260,10 @@ public interface Runner {
         variables.put("CUDA_VISIBLE_DEVICES", gpus());
       }
       return variables;
+    }
+
+    private LaunchBuilder copy() {
+      return new LaunchBuilder().from(this);
     }
   }
 

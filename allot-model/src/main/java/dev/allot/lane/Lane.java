@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.KeyPlaces;
 import dev.allot.api.Since;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param lostAfterMs its own setting; see {@link LaneTree#lostAfterMsOf}
  * @param jobsMaySubmit its own setting; see {@link LaneTree#jobsMaySubmit}
  */
+@Value.Builder
+@Built
 public record Lane(
     int id,
     int parent,
@@ -109,72 +113,24 @@ public record Lane(
   }
 
   Lane closed(int newParent, String newPath, boolean nowPaused) {
-    return new Lane(
-        id,
-        newParent,
-        newPath,
-        weight,
-        cap,
-        capVersion,
-        nowPaused,
-        shards,
-        maxWaiting,
-        false,
-        account,
-        timeLimitMs,
-        serial,
-        formerWidths,
-        neverSlowed,
-        identity,
-        capMint,
-        heldSince,
-        preemptible,
-        fileQuota,
-        lostAfterMs,
-        jobsMaySubmit);
+    return copy().parent(newParent).path(newPath).paused(nowPaused).open(false).build();
   }
 
   /** With new permits, minted where the last were. */
   Lane withCapVersion(long version) {
-    return with(version, identity, new CapMint(version, capMint.shard()), heldSince);
+    return copy().capVersion(version).capMint(new CapMint(version, capMint.shard())).build();
   }
 
   Lane withIdentity(long number) {
-    return with(capVersion, number, capMint, heldSince);
+    return copy().identity(number).build();
   }
 
   Lane withCapMint(CapMint mint) {
-    return with(capVersion, identity, mint, heldSince);
+    return copy().capMint(mint).build();
   }
 
   Lane succeeding(Lane earlier) {
-    return with(capVersion, identity, capMint, earlier.heldSince);
-  }
-
-  private Lane with(long newCapVersion, long newIdentity, CapMint newMint, long newHeldSince) {
-    return new Lane(
-        id,
-        parent,
-        path,
-        weight,
-        cap,
-        newCapVersion,
-        paused,
-        shards,
-        maxWaiting,
-        open,
-        account,
-        timeLimitMs,
-        serial,
-        formerWidths,
-        neverSlowed,
-        newIdentity,
-        newMint,
-        newHeldSince,
-        preemptible,
-        fileQuota,
-        lostAfterMs,
-        jobsMaySubmit);
+    return copy().heldSince(earlier.heldSince).build();
   }
 
   /** This group, closed, with the settings of the lane that has or last had its path. */
@@ -240,29 +196,7 @@ public record Lane(
     List<Integer> wider =
         IntStream.range(0, width).mapToObj(i -> (shards.getFirst() + i) % shardCount).toList();
     checkState(wider.subList(0, shards.size()).equals(shards), "a lane's shards are consecutive");
-    return new Lane(
-        id,
-        parent,
-        path,
-        weight,
-        cap,
-        capVersion,
-        paused,
-        wider,
-        maxWaiting,
-        open,
-        account,
-        timeLimitMs,
-        serial,
-        widths(),
-        neverSlowed,
-        identity,
-        capMint,
-        heldSince,
-        preemptible,
-        fileQuota,
-        lostAfterMs,
-        jobsMaySubmit);
+    return copy().shards(wider).formerWidths(widths()).build();
   }
 
   /** Every number of shards that it has had, rising. */
@@ -340,5 +274,9 @@ public record Lane(
       return true;
     }
     return path.startsWith(subtree) && path.charAt(subtree.length()) == '/';
+  }
+
+  private LaneBuilder copy() {
+    return new LaneBuilder().from(this);
   }
 }

@@ -2,10 +2,12 @@ package dev.allot.spec;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.api.TaskRequest;
 import java.util.List;
 import java.util.Map;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobIds those of the jobs that each name in its waits meant when it was accepted
  */
+@Value.Builder
+@Built
 public record JobLink(
     @Nullable String name,
     @Nullable Long position,
@@ -46,20 +50,7 @@ public record JobLink(
   }
 
   JobLink withJobIds(Map<String, List<Long>> ids) {
-    return new JobLink(
-        name,
-        position,
-        after,
-        maxRunning,
-        afterAny,
-        afterFailure,
-        hold,
-        beginAtMs,
-        afterEach,
-        ids.isEmpty() ? null : ids,
-        spareIds,
-        notifyTo,
-        notifyOn);
+    return copy().jobIds(ids.isEmpty() ? null : ids).build();
   }
 
   void copyTo(TaskRequest.Builder request) {
@@ -99,5 +90,9 @@ public record JobLink(
 
   public boolean sentHeld() {
     return Boolean.TRUE.equals(hold);
+  }
+
+  private JobLinkBuilder copy() {
+    return new JobLinkBuilder().from(this);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.allot.api.Built;
 import dev.allot.api.JobInput;
 import dev.allot.api.PackedWords;
 import dev.allot.api.TaskRequest;
@@ -12,9 +13,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /** What a task runs, and on what input. {@link TaskRequest} describes the components. */
+@Value.Builder
+@Built
 public record ProcessSpec(
     @Nullable List<String> command,
     @Nullable String script,
@@ -132,15 +136,17 @@ public record ProcessSpec(
   ProcessSpec withInputs(List<JobInput> inputs) {
     return files == null || inputs.isEmpty()
         ? this
-        : with(env, new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()), image);
+        : copy()
+            .files(new FileSpec(files.send(), files.collect(), inputs, files.mayCollect()))
+            .build();
   }
 
   ProcessSpec inImage(String name) {
-    return with(env, files, new ImageSpec(name, requireNonNull(image).mounts()));
+    return copy().image(new ImageSpec(name, requireNonNull(image).mounts())).build();
   }
 
   ProcessSpec withVariables(Map<String, String> variables) {
-    return with(variables, files, image);
+    return copy().env(variables).build();
   }
 
   /** With the fields that a {@link CommonPart} may hold. */
@@ -150,44 +156,13 @@ public record ProcessSpec(
       @Nullable Map<String, String> variables,
       @Nullable String otherStdin,
       @Nullable String otherBase64) {
-    return new ProcessSpec(
-        otherCommand,
-        otherScript,
-        sleepMs,
-        variables,
-        cwd,
-        otherStdin,
-        otherBase64,
-        stdout,
-        stderr,
-        append,
-        followed,
-        killLeftovers,
-        forkServer,
-        files,
-        image);
-  }
-
-  private ProcessSpec with(
-      @Nullable Map<String, String> variables,
-      @Nullable FileSpec otherFiles,
-      @Nullable ImageSpec otherImage) {
-    return new ProcessSpec(
-        command,
-        script,
-        sleepMs,
-        variables,
-        cwd,
-        stdin,
-        stdinBase64,
-        stdout,
-        stderr,
-        append,
-        followed,
-        killLeftovers,
-        forkServer,
-        otherFiles,
-        otherImage);
+    return copy()
+        .command(otherCommand)
+        .script(otherScript)
+        .env(variables)
+        .stdin(otherStdin)
+        .stdinBase64(otherBase64)
+        .build();
   }
 
   /**
@@ -211,21 +186,17 @@ public record ProcessSpec(
             .filter(folders -> !folders.isEmpty())
             .collect(joining(":"));
     long forEverS = Duration.ofDays(3_650).toSeconds();
-    return new ProcessSpec(
-        isSleep() ? null : List.of("sleep", Long.toString(forEverS)),
-        null,
-        isSleep() ? Long.valueOf(1000 * forEverS) : null,
-        isSleep() ? null : Map.of("PATH", path),
-        cwd,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        true,
-        null,
-        inputs,
-        null);
+    return new ProcessSpecBuilder()
+        .command(isSleep() ? null : List.of("sleep", Long.toString(forEverS)))
+        .sleepMs(isSleep() ? Long.valueOf(1000 * forEverS) : null)
+        .env(isSleep() ? null : Map.of("PATH", path))
+        .cwd(cwd)
+        .killLeftovers(true)
+        .files(inputs)
+        .build();
+  }
+
+  private ProcessSpecBuilder copy() {
+    return new ProcessSpecBuilder().from(this);
   }
 }

@@ -2,9 +2,11 @@ package dev.allot.task;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.env.Crew;
 import dev.allot.spec.TaskSpec;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param attemptsSkipped see {@code ShardRestore}
  * @param crew null unless the task is on several machines. Slots and allowance are this member's.
  */
+@Value.Builder
+@Built
 public record Assignment(
     TaskRef task,
     long claim,
@@ -41,24 +45,13 @@ public record Assignment(
     @Since(7) @Nullable Crew crew) {
   /** A gang's outcome says little of any one peer, so none is warned, or judged by it. */
   public Assignment forMember(Crew told) {
-    return new Assignment(
-        task,
-        claim,
-        attempt,
-        told.rank() == 0 ? spec : spec.idle(),
-        acceptedAtMs,
-        team,
-        told.self().slots(),
-        allowanceMs,
-        standing,
-        urgency,
-        offer,
-        true,
-        jobId,
-        preemptible,
-        attemptsSkipped,
-        null,
-        told);
+    return copy()
+        .spec(told.rank() == 0 ? spec : spec.idle())
+        .slots(told.self().slots())
+        .warned(true)
+        .trackRecord(null)
+        .crew(told)
+        .build();
   }
 
   /** Whether it only keeps a cell for a gang's first member. */
@@ -85,23 +78,10 @@ public record Assignment(
       boolean slowable) {}
 
   public Assignment withSpec(TaskSpec other) {
-    return new Assignment(
-        task,
-        claim,
-        attempt,
-        other,
-        acceptedAtMs,
-        team,
-        slots,
-        allowanceMs,
-        standing,
-        urgency,
-        offer,
-        warned,
-        jobId,
-        preemptible,
-        attemptsSkipped,
-        trackRecord,
-        crew);
+    return copy().spec(other).build();
+  }
+
+  private AssignmentBuilder copy() {
+    return new AssignmentBuilder().from(this);
   }
 }

@@ -1,11 +1,13 @@
 package dev.allot.task;
 
+import dev.allot.api.Built;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Since;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
 import java.util.List;
 import java.util.stream.Stream;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param obstacle why its worker had no room, if it was given back for that
  * @param files the digest of the set of files that it collected, which is stored by now
  */
+@Value.Builder
+@Built
 public record Outcome(
     TaskRef task,
     long claim,
@@ -131,44 +135,24 @@ public record Outcome(
    * peer's removal, it costs nothing, and the task runs again if it may.
    */
   public Outcome interrupted(boolean atMostOnce) {
-    return with(atMostOnce ? Kind.PEER_FAULT : Kind.DECLINED, reason);
+    return copy().kind(atMostOnce ? Kind.PEER_FAULT : Kind.DECLINED).build();
   }
 
   /** As it is recorded after a cancel. If something else ended the run, the reason says what. */
   public Outcome cancelled() {
     String own = reason == null ? "it exited with " + exitCode + " before it was stopped" : reason;
-    return cause() == Cause.CANCELLED ? this : with(kind, Cause.CANCELLED.reason + "; " + own);
+    return cause() == Cause.CANCELLED
+        ? this
+        : copy().reason(Cause.CANCELLED.reason + "; " + own).build();
   }
 
   /** Says where the streams are that its tails do not hold whole, and how it began. */
   public Outcome withDetails(@Nullable LongOutput out, @Nullable LongOutput err, Prelude before) {
-    return with(kind, reason, out, err, steps, before);
+    return copy().longOutput(out).longErrors(err).prelude(before).build();
   }
 
   public Outcome meteredAtMost(long mostMs) {
-    return meteredMs <= mostMs
-        ? this
-        : new Outcome(
-            task,
-            claim,
-            kind,
-            exitCode,
-            output,
-            reason,
-            startedAtMs,
-            finishedAtMs,
-            mostMs,
-            errors,
-            suspendedMs,
-            cpuMs,
-            peakMemoryMb,
-            slowing,
-            obstacle,
-            files,
-            longOutput,
-            longErrors,
-            steps,
-            prelude);
+    return meteredMs <= mostMs ? this : copy().meteredMs(mostMs).build();
   }
 
   /** As the outcome of the gang whose first member's it is. */
@@ -179,114 +163,37 @@ public record Outcome(
       long allMeteredMs,
       long allCpuMs,
       long mostMemoryMb) {
-    return new Outcome(
-        task,
-        claim,
-        end,
-        code,
-        output,
-        why,
-        startedAtMs,
-        finishedAtMs,
-        allMeteredMs,
-        errors,
-        suspendedMs,
-        allCpuMs,
-        mostMemoryMb,
-        null,
-        null,
-        files,
-        longOutput,
-        longErrors,
-        steps,
-        prelude);
+    return copy()
+        .kind(end)
+        .exitCode(code)
+        .reason(why)
+        .meteredMs(allMeteredMs)
+        .cpuMs(allCpuMs)
+        .peakMemoryMb(mostMemoryMb)
+        .slowing(null)
+        .obstacle(null)
+        .build();
   }
 
   public Outcome withSteps(@Nullable List<Step> ran) {
-    return ran == null ? this : with(kind, reason, longOutput, longErrors, ran, prelude);
-  }
-
-  private Outcome with(Kind otherKind, @Nullable String otherReason) {
-    return with(otherKind, otherReason, longOutput, longErrors, steps, prelude);
-  }
-
-  private Outcome with(
-      Kind otherKind,
-      @Nullable String otherReason,
-      @Nullable LongOutput out,
-      @Nullable LongOutput err,
-      @Nullable List<Step> ran,
-      @Nullable Prelude before) {
-    return new Outcome(
-        task,
-        claim,
-        otherKind,
-        exitCode,
-        output,
-        otherReason,
-        startedAtMs,
-        finishedAtMs,
-        meteredMs,
-        errors,
-        suspendedMs,
-        cpuMs,
-        peakMemoryMb,
-        slowing,
-        obstacle,
-        files,
-        out,
-        err,
-        ran,
-        before);
+    return ran == null ? this : copy().steps(ran).build();
   }
 
   public static Outcome peerFault(TaskRef task, long claim, String reason) {
-    return new Outcome(
-        task,
-        claim,
-        Kind.PEER_FAULT,
-        CANNOT_RUN,
-        "",
-        reason,
-        0,
-        0,
-        0,
-        "",
-        0,
-        0,
-        0,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null);
+    return unrun(task, claim, Kind.PEER_FAULT).exitCode(CANNOT_RUN).reason(reason).build();
   }
 
   public static Outcome givenBack(
       TaskRef task, long claim, @Nullable Cause cause, @Nullable Obstacle obstacle) {
     String reason = cause == null ? null : cause.reason;
-    return new Outcome(
-        task,
-        claim,
-        Kind.GIVEN_BACK,
-        0,
-        "",
-        reason,
-        0,
-        0,
-        0,
-        "",
-        0,
-        0,
-        0,
-        null,
-        obstacle,
-        null,
-        null,
-        null,
-        null,
-        null);
+    return unrun(task, claim, Kind.GIVEN_BACK).reason(reason).obstacle(obstacle).build();
+  }
+
+  private static OutcomeBuilder unrun(TaskRef task, long claim, Kind kind) {
+    return new OutcomeBuilder().task(task).claim(claim).kind(kind).output("").errors("");
+  }
+
+  private OutcomeBuilder copy() {
+    return new OutcomeBuilder().from(this);
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.task;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.env.Credential;
 import dev.allot.lane.Lane;
@@ -12,6 +13,7 @@ import dev.allot.view.Member;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param fence the deepest lane above it to which some join token binds its workers, or null
  * @param machines null unless it is a gang, which needs all that on each of so many peers at once
  */
+@Value.Builder
+@Built
 public record Shape(
     int slots,
     List<String> labels,
@@ -103,37 +107,11 @@ public record Shape(
   }
 
   public Shape as(@Nullable String name) {
-    return new Shape(
-        slots,
-        labels,
-        memoryMb,
-        neverSlowed,
-        devices,
-        name,
-        exclusive,
-        usesFileStore,
-        usesImage,
-        hosts,
-        fence,
-        machines);
+    return copy().account(name).build();
   }
 
   public Shape within(@Nullable String lane) {
-    return Objects.equals(lane, fence)
-        ? this
-        : new Shape(
-            slots,
-            labels,
-            memoryMb,
-            neverSlowed,
-            devices,
-            account,
-            exclusive,
-            usesFileStore,
-            usesImage,
-            hosts,
-            lane,
-            machines);
+    return Objects.equals(lane, fence) ? this : copy().fence(lane).build();
   }
 
   /** The memory that comes with each of a peer's slots. */
@@ -156,19 +134,7 @@ public record Shape(
 
   /** What it needs of each of its peers. */
   public Shape ofOneMember() {
-    return new Shape(
-        slots,
-        labels,
-        memoryMb,
-        neverSlowed,
-        devices,
-        account,
-        exclusive,
-        usesFileStore,
-        usesImage,
-        hosts,
-        fence,
-        null);
+    return copy().machines(null).build();
   }
 
   public boolean namesItsHosts() {
@@ -239,34 +205,14 @@ public record Shape(
   }
 
   public Shape withoutFileStore() {
-    return new Shape(
-        slots,
-        labels,
-        memoryMb,
-        neverSlowed,
-        devices,
-        account,
-        exclusive,
-        false,
-        usesImage,
-        hosts,
-        fence,
-        machines);
+    return copy().usesFileStore(false).build();
   }
 
   public Shape withoutImage() {
-    return new Shape(
-        slots,
-        labels,
-        memoryMb,
-        neverSlowed,
-        devices,
-        account,
-        exclusive,
-        usesFileStore,
-        false,
-        hosts,
-        fence,
-        machines);
+    return copy().usesImage(false).build();
+  }
+
+  private ShapeBuilder copy() {
+    return new ShapeBuilder().from(this);
   }
 }

@@ -2,6 +2,7 @@ package dev.allot.view;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
@@ -12,6 +13,7 @@ import dev.allot.env.Release;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param relief null unless it is a stable peer that has been slow, and lacks some duties for that
  * @param credential null if it has the pool key
  */
+@Value.Builder
+@Built
 public record Member(
     PeerId id,
     Address address,
@@ -230,70 +234,35 @@ public record Member(
   }
 
   public Member in(State newState, long wallMs) {
-    return with(newState, cordoned, newState == State.UP ? 0 : wallMs, refusedAccounts, stopping);
+    return copy().state(newState).sinceMs(newState == State.UP ? 0 : wallMs).build();
   }
 
   public Member withCordon(boolean on) {
-    return with(state, on, sinceMs, refusedAccounts, stopping);
+    return copy().cordoned(on).build();
   }
 
   public Member refusing(List<String> accounts) {
-    return with(state, cordoned, sinceMs, accounts, stopping);
+    return copy().refusedAccounts(accounts).build();
   }
 
   public Member asNewDisk() {
-    return admitted(true, diedAtMs, relief);
+    return copy().newDisk(true).build();
   }
 
   public Member afterDeathAt(@Nullable Long wallMs) {
-    return admitted(newDisk, wallMs, relief);
+    return copy().diedAtMs(wallMs).build();
   }
 
   public Member withRelief(@Nullable Relief standing) {
-    return admitted(newDisk, diedAtMs, standing);
-  }
-
-  private Member admitted(boolean onNewDisk, @Nullable Long deathMs, @Nullable Relief standing) {
-    return new Member(
-        id,
-        address,
-        disk,
-        slots,
-        labels,
-        zone,
-        state,
-        memoryMb,
-        host,
-        url,
-        cordoned,
-        sinceMs,
-        devices,
-        refusedAccounts,
-        stopping,
-        onNewDisk,
-        location,
-        node,
-        workerOnly,
-        probation,
-        release,
-        plannedStop,
-        ownUrl,
-        deathMs,
-        standing,
-        credential);
+    return copy().relief(standing).build();
   }
 
   public Member asStopping() {
-    return with(state, cordoned, sinceMs, refusedAccounts, true);
-  }
-
-  private Member with(
-      State newState, boolean cordon, long atMs, List<String> refused, boolean stops) {
-    return with(newState, cordon, atMs, refused, stops, probation, plannedStop, ownUrl);
+    return copy().stopping(true).build();
   }
 
   public Member asStaying() {
-    return with(state, cordoned, sinceMs, refusedAccounts, false);
+    return copy().stopping(false).build();
   }
 
   /** It leaves with the pool's leave, or has died just after it came back. */
@@ -314,53 +283,15 @@ public record Member(
   }
 
   public Member planning(PlannedStop stop) {
-    return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, stop, ownUrl);
+    return copy().plannedStop(stop).build();
   }
 
   public Member on(Probation stage) {
-    return with(state, cordoned, sinceMs, refusedAccounts, stopping, stage, plannedStop, ownUrl);
+    return copy().probation(stage).build();
   }
 
   public Member servingAt(String own) {
-    return with(state, cordoned, sinceMs, refusedAccounts, stopping, probation, plannedStop, own);
-  }
-
-  private Member with(
-      State newState,
-      boolean cordon,
-      long atMs,
-      List<String> refused,
-      boolean stops,
-      Probation stage,
-      PlannedStop stop,
-      @Nullable String own) {
-    return new Member(
-        id,
-        address,
-        disk,
-        slots,
-        labels,
-        zone,
-        newState,
-        memoryMb,
-        host,
-        url,
-        cordon,
-        atMs,
-        devices,
-        refused,
-        stops,
-        newDisk,
-        location,
-        node,
-        workerOnly,
-        stage,
-        release,
-        stop,
-        own,
-        diedAtMs,
-        relief,
-        credential);
+    return copy().ownUrl(own).build();
   }
 
   /**
@@ -385,5 +316,9 @@ public record Member(
     UP,
     SUSPECT,
     DRAINING
+  }
+
+  private MemberBuilder copy() {
+    return new MemberBuilder().from(this);
   }
 }

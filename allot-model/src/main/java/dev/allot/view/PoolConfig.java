@@ -3,6 +3,7 @@ package dev.allot.view;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.Lanes;
 import dev.allot.api.Setback;
 import dev.allot.api.Since;
@@ -21,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasFileStore true once a peer has found or made the pool's mark in a file store
  * @param wrappedKeys the keys that have sealed stored secrets, encrypted by the present pool keys
  */
+@Value.Builder
+@Built
 public record PoolConfig(
     LaneTree lanes,
     Mint mint,
@@ -124,22 +128,14 @@ public record PoolConfig(
   public PoolConfig forNewPool(int newLevel) {
     int skipped = IntStream.range(0, shardCount()).map(this::attemptsSkipped).max().orElse(0);
     Mint none = new Mint(0, Collections.nCopies(shardCount(), 0L));
-    return new PoolConfig(
-        lanes,
-        none,
-        adminTokenHash,
-        tokens,
-        revision,
-        List.of(),
-        retentionMs,
-        cordons,
-        newLevel,
-        audit,
-        List.of(),
-        hasFileStore,
-        backups == null ? null : backups.withNewestSaved(),
-        wrappedKeys,
-        newLevel >= 7 ? setbacksOrNone().skippingAtLeast(skipped) : null);
+    return copy()
+        .mint(none)
+        .recentChanges(List.of())
+        .level(newLevel)
+        .restores(List.of())
+        .backups(backups == null ? null : backups.withNewestSaved())
+        .setbacks(newLevel >= 7 ? setbacksOrNone().skippingAtLeast(skipped) : null)
+        .build();
   }
 
   public HeldBackups heldBackups() {
@@ -281,11 +277,10 @@ public record PoolConfig(
   public PoolConfig amend(ConfigAmendment amendment, int slots) {
     return switch (amendment) {
       case ConfigAmendment.Minted(Mint next) when next.round() == mint.round() + 1 ->
-          with(lanes, next, revision, cordons, audit);
+          copy().mint(next).build();
       case ConfigAmendment.Revised change when change.fromRevision() == revision ->
           revise(change.id(), change.parts());
-      case ConfigAmendment.CordonsMoved(List<Member> moved) ->
-          with(lanes, mint, revision, moved, audit);
+      case ConfigAmendment.CordonsMoved(List<Member> moved) -> copy().cordons(moved).build();
       case ConfigAmendment.AuditNoted(AuditRecord entry) -> withAudit(auditWith(List.of(entry)));
       case ConfigAmendment.AuditArchived(List<AuditStamp> stamps) -> {
         Set<AuditStamp> archived = Set.copyOf(stamps);
@@ -301,7 +296,7 @@ public record PoolConfig(
           withFileStore(new HeldBackups(heldBackups().count(), 0, 0));
       case ConfigAmendment.KeysWrapped(List<String> before, List<String> after)
           when before.equals(wrappedKeysOrNone()) ->
-          withMarks(hasFileStore, backups, after);
+          copy().wrappedKeys(after).build();
       case ConfigAmendment.Leap(int steps) -> withLanes(lanes.leap(steps), steps);
       case ConfigAmendment.Recovered(long epoch) -> withLanes(lanes.recoveredIn(epoch), 1);
       case ConfigAmendment.MintRound old -> amend(StoredInputs.outcome(old, mint, slots), slots);
@@ -311,35 +306,15 @@ public record PoolConfig(
   }
 
   private PoolConfig withFileStore(@Nullable HeldBackups held) {
-    return withMarks(true, held, wrappedKeys);
+    return copy().hasFileStore(true).backups(held).build();
   }
 
   public List<String> wrappedKeysOrNone() {
     return requireNonNullElse(wrappedKeys, List.of());
   }
 
-  private PoolConfig withMarks(
-      @Nullable Boolean fileStore, @Nullable HeldBackups held, @Nullable List<String> keys) {
-    return new PoolConfig(
-        lanes,
-        mint,
-        adminTokenHash,
-        tokens,
-        revision,
-        recentChanges,
-        retentionMs,
-        cordons,
-        level,
-        audit,
-        restores,
-        fileStore,
-        held,
-        keys,
-        setbacks);
-  }
-
   private PoolConfig withAudit(List<AuditRecord> next) {
-    return next.equals(audit) ? this : with(lanes, mint, revision, cordons, next);
+    return next.equals(audit) ? this : copy().audit(next).build();
   }
 
   private List<AuditRecord> auditWith(List<AuditRecord> more) {
@@ -349,27 +324,7 @@ public record PoolConfig(
   }
 
   private PoolConfig withLanes(LaneTree next, int revisions) {
-    return with(next, mint, revision + revisions, cordons, audit);
-  }
-
-  private PoolConfig with(
-      LaneTree tree, Mint minted, long number, List<Member> cordoned, List<AuditRecord> records) {
-    return new PoolConfig(
-        tree,
-        minted,
-        adminTokenHash,
-        tokens,
-        number,
-        recentChanges,
-        retentionMs,
-        cordoned,
-        level,
-        records,
-        restores,
-        hasFileStore,
-        backups,
-        wrappedKeys,
-        setbacks);
+    return copy().lanes(next).revision(revision + revisions).build();
   }
 
   /** The next revision. The id is that of the change. */
@@ -392,5 +347,9 @@ public record PoolConfig(
         backups,
         wrappedKeys,
         parts.setbacks() == null ? setbacks : parts.setbacks());
+  }
+
+  private PoolConfigBuilder copy() {
+    return new PoolConfigBuilder().from(this);
   }
 }

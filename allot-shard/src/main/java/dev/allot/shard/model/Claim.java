@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.Attempt;
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.env.Credential;
 import dev.allot.env.NodeId;
@@ -13,6 +14,7 @@ import dev.allot.task.TaskRef;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.List;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * @param gang null unless it is with several workers. Then {@code worker} is the first, {@code
  *     host} lists them all, and its slots and allowance are those of all together.
  */
+@Value.Builder
+@Built
 public record Claim(
     TaskRef task,
     long number,
@@ -176,62 +180,32 @@ public record Claim(
       long newNumber, PeerId to, @Nullable String toHost, int width, long allowance, long nowMs) {
     List<PeerId> more = new ArrayList<>(attempts);
     more.add(to);
-    return new Claim(
-        task,
-        newNumber,
-        to,
-        List.copyOf(more),
-        failures,
-        peerFaults,
-        chargedMs,
-        allowance,
-        nowMs,
-        false,
-        width,
-        toHost,
-        ends,
-        false,
-        cpuMs,
-        evictions,
-        null,
-        null,
-        null);
+    return released()
+        .number(newNumber)
+        .worker(to)
+        .attempts(List.copyOf(more))
+        .allowanceMs(allowance)
+        .grantedAtMs(nowMs)
+        .slots(width)
+        .host(toHost)
+        .build();
   }
 
   public Claim inCustodyOf(Member member, long era) {
-    return with(
-        worker,
-        attempts,
-        allowanceMs,
-        slots,
-        new Custody(member.disk(), member.node(), era, false, member.credential()),
-        null);
+    var kept = new Custody(member.disk(), member.node(), era, false, member.credential());
+    return copy().custody(kept).absence(null).build();
   }
 
   /** Its first member's heir becomes its worker. */
   public Claim among(List<Berth> members) {
     List<PeerId> peers = new ArrayList<>(attempts);
     peers.set(peers.size() - 1, members.getFirst().worker());
-    return new Claim(
-        task,
-        number,
-        peers.getLast(),
-        List.copyOf(peers),
-        failures,
-        peerFaults,
-        chargedMs,
-        allowanceMs,
-        grantedAtMs,
-        stopping,
-        slots,
-        members.stream().map(Berth::host).collect(joining(",")),
-        ends,
-        stopAsked,
-        cpuMs,
-        evictions,
-        custody,
-        absence,
-        List.copyOf(members));
+    return copy()
+        .worker(peers.getLast())
+        .attempts(List.copyOf(peers))
+        .host(members.stream().map(Berth::host).collect(joining(",")))
+        .gang(List.copyOf(members))
+        .build();
   }
 
   /** Those that have it. */
@@ -247,7 +221,7 @@ public record Claim(
   }
 
   public Claim parked(Absence since) {
-    return with(worker, attempts, 0, slots, custody, since);
+    return copy().allowanceMs(0).absence(since).build();
   }
 
   /** It stays the same attempt, with the same number and start. */
@@ -257,17 +231,18 @@ public record Claim(
     Custody next =
         new Custody(
             heir.disk(), heir.node(), requireNonNull(custody).era(), true, heir.credential());
-    return with(heir.id(), List.copyOf(peers), allowance, slots, next, null);
+    return copy()
+        .worker(heir.id())
+        .attempts(List.copyOf(peers))
+        .allowanceMs(allowance)
+        .custody(next)
+        .absence(null)
+        .build();
   }
 
   /** The attempt never started, so it does not count. */
   public Claim givenBack() {
-    return waiting(
-        List.copyOf(attempts.subList(0, attempts.size() - 1)),
-        failures,
-        peerFaults,
-        chargedMs,
-        cpuMs);
+    return released().attempts(List.copyOf(attempts.subList(0, attempts.size() - 1))).build();
   }
 
   public boolean workerTriedBefore() {
@@ -276,102 +251,35 @@ public record Claim(
 
   /** The attempt counts, but toward no limit. */
   public Claim blameless() {
-    return waiting(attempts, failures, peerFaults, chargedMs, cpuMs);
+    return released().build();
   }
 
   public Claim evicted() {
-    return new Claim(
-        task,
-        0,
-        null,
-        attempts,
-        failures,
-        peerFaults,
-        chargedMs,
-        0,
-        0,
-        false,
-        0,
-        null,
-        ends,
-        false,
-        cpuMs,
-        evictions + 1,
-        null,
-        null,
-        null);
+    return released().evictions(evictions + 1).build();
   }
 
   public Claim peerFault() {
-    return waiting(attempts, failures, peerFaults + 1, chargedMs, cpuMs);
+    return released().peerFaults(peerFaults + 1).build();
   }
 
   public Claim failed(long chargeMs, long usedCpuMs) {
-    return waiting(attempts, failures + 1, peerFaults, chargedMs + chargeMs, cpuMs + usedCpuMs);
+    return released()
+        .failures(failures + 1)
+        .chargedMs(chargedMs + chargeMs)
+        .cpuMs(cpuMs + usedCpuMs)
+        .build();
   }
 
   public Claim holding(long allowance, int width) {
-    return with(worker, attempts, allowance, width, custody, absence);
-  }
-
-  private Claim with(
-      @Nullable PeerId holder,
-      List<PeerId> peers,
-      long allowance,
-      int width,
-      @Nullable Custody kept,
-      @Nullable Absence away) {
-    return new Claim(
-        task,
-        number,
-        holder,
-        peers,
-        failures,
-        peerFaults,
-        chargedMs,
-        allowance,
-        grantedAtMs,
-        stopping,
-        width,
-        host,
-        ends,
-        stopAsked,
-        cpuMs,
-        evictions,
-        kept,
-        away,
-        gang);
+    return copy().allowanceMs(allowance).slots(width).build();
   }
 
   public Claim askedToStop() {
-    return withStop(false);
+    return copy().stopAsked(true).stopping(false).build();
   }
 
   public Claim stopped() {
-    return withStop(true);
-  }
-
-  private Claim withStop(boolean recorded) {
-    return new Claim(
-        task,
-        number,
-        worker,
-        attempts,
-        failures,
-        peerFaults,
-        chargedMs,
-        allowanceMs,
-        grantedAtMs,
-        recorded,
-        slots,
-        host,
-        ends,
-        true,
-        cpuMs,
-        evictions,
-        custody,
-        absence,
-        gang);
+    return copy().stopAsked(true).stopping(true).build();
   }
 
   /** {@code end} is null if the attempt never started. */
@@ -382,32 +290,20 @@ public record Claim(
       kept.add(end);
       kept = List.copyOf(kept.subList(Math.max(0, kept.size() - MAX_ENDS_KEPT), kept.size()));
     }
-    return new Claim(
-        task,
-        0,
-        null,
-        attempts,
-        failures,
-        peerFaults,
-        chargedMs,
-        0,
-        nowMs,
-        false,
-        0,
-        null,
-        kept,
-        false,
-        cpuMs,
-        evictions,
-        null,
-        null,
-        null);
+    return released().grantedAtMs(nowMs).ends(kept).build();
   }
 
-  private Claim waiting(List<PeerId> made, int failed, int faults, long charged, long cpu) {
-    return new Claim(
-        task, 0, null, made, failed, faults, charged, 0, 0, false, 0, null, ends, false, cpu,
-        evictions, null, null, null);
+  /** With the history of its attempts, and nothing of the last grant. */
+  private ClaimBuilder released() {
+    return first(task)
+        .copy()
+        .attempts(attempts)
+        .failures(failures)
+        .peerFaults(peerFaults)
+        .chargedMs(chargedMs)
+        .ends(ends)
+        .cpuMs(cpuMs)
+        .evictions(evictions);
   }
 
   /** The most slot-time that is believed of this peer. One that joined by token may lie. */
@@ -415,5 +311,9 @@ public record Claim(
     return reporter.joinedByToken()
         ? Math.max(allowanceMs, slots * Math.abs(wallMs - grantedAtMs))
         : Long.MAX_VALUE;
+  }
+
+  private ClaimBuilder copy() {
+    return new ClaimBuilder().from(this);
   }
 }

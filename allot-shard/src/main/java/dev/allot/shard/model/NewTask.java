@@ -2,6 +2,7 @@ package dev.allot.shard.model;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.env.Sealer;
 import dev.allot.lane.LaneTree;
@@ -11,6 +12,7 @@ import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
 import java.util.List;
 import java.util.Objects;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param lacked true if its job's later items may be waiting for it
  * @param common set only in a list that is packed
  */
+@Value.Builder
+@Built
 public record NewTask(
     int lane,
     long origin,
@@ -85,7 +89,7 @@ public record NewTask(
   }
 
   public NewTask sealedAs(TaskSpec sealed, long digest) {
-    return with(sealed, digest, common);
+    return copy().spec(sealed).openDigest(digest).build();
   }
 
   /** The same tasks, with each common part only once. */
@@ -106,27 +110,7 @@ public record NewTask(
   }
 
   private NewTask withCommon(TaskSpec other, @Nullable CommonRun mark) {
-    return with(other, openDigest, mark);
-  }
-
-  private NewTask with(TaskSpec other, @Nullable Long digest, @Nullable CommonRun mark) {
-
-    return new NewTask(
-        lane,
-        origin,
-        other,
-        jobId,
-        tasksKnown,
-        after,
-        waitsAreOver,
-        refusalIfNew,
-        control,
-        inputs,
-        importedJobId,
-        met,
-        digest,
-        lacked,
-        mark);
+    return copy().spec(other).common(mark).build();
   }
 
   /** Null unless it is of a job that has a record. */
@@ -135,5 +119,9 @@ public record NewTask(
     return name == null || jobId == JobRef.UNRECORDED
         ? null
         : JobRef.named(lanes.get(lane), name).withId(jobId);
+  }
+
+  private NewTaskBuilder copy() {
+    return new NewTaskBuilder().from(this);
   }
 }

@@ -3,12 +3,14 @@ package dev.allot.shard.model;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Reruns;
 import dev.allot.task.Shape;
 import java.util.List;
 import java.util.stream.Stream;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param importedJobId see {@link NewTask#importedJobId}
  * @param met see {@link NewTask#met}
  */
+@Value.Builder
+@Built
 public record QueueKey(
     int lane,
     String job,
@@ -83,21 +87,7 @@ public record QueueKey(
 
   /** As the control has changed it. */
   public QueueKey under(JobControl control) {
-    return new QueueKey(
-        lane,
-        job,
-        control.priorityOf(this),
-        shape,
-        after,
-        control.maxRunningOf(this),
-        mended,
-        lanesAwaited,
-        jobId,
-        heldIn,
-        beginAtMs,
-        inputs,
-        importedJobId,
-        met);
+    return copy().priority(control.priorityOf(this)).maxRunning(control.maxRunningOf(this)).build();
   }
 
   public JobRef jobIn(long laneSerial) {
@@ -138,5 +128,9 @@ public record QueueKey(
         task.inputs(),
         task.importedJobId(),
         task.met());
+  }
+
+  private QueueKeyBuilder copy() {
+    return new QueueKeyBuilder().from(this);
   }
 }

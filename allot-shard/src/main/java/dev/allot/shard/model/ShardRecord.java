@@ -2,12 +2,14 @@ package dev.allot.shard.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.Built;
 import dev.allot.api.Since;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
 import dev.allot.task.TaskRef;
 import java.util.List;
+import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastExpired the mark of the block before the first
  * @param wholeEra the last era in which its owner saw every shard report
  */
+@Value.Builder
+@Built
 public record ShardRecord(
     long sequence,
     long ageMs,
@@ -61,36 +65,11 @@ public record ShardRecord(
   }
 
   public ShardRecord withClaims(List<Claim> others) {
-    return with(others, books);
+    return copy().claims(others).build();
   }
 
   public ShardRecord withBooks(List<Book> others) {
-    return with(claims, others);
-  }
-
-  private ShardRecord with(List<Claim> newClaims, List<Book> newBooks) {
-    return new ShardRecord(
-        sequence,
-        ageMs,
-        fencedEpoch,
-        nextClaim,
-        nextQueue,
-        firstBlock,
-        nextBlock,
-        queues,
-        shelvedQueues,
-        newClaims,
-        closedClaims,
-        laneParts,
-        newBooks,
-        retiredLanes,
-        upgradedAtAgeMs,
-        era,
-        firstOpenQueue,
-        replicas,
-        lastExpired,
-        wholeEra,
-        closing);
+    return copy().books(others).build();
   }
 
   /**
@@ -113,4 +92,8 @@ public record ShardRecord(
 
   /** Counters of one currency. */
   public record Book(Currency currency, List<Counter> counters) {}
+
+  private ShardRecordBuilder copy() {
+    return new ShardRecordBuilder().from(this);
+  }
 }
