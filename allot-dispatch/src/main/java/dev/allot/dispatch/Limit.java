@@ -2,7 +2,6 @@ package dev.allot.dispatch;
 
 import dev.allot.lane.Lane;
 import dev.allot.ledger.Currency;
-import dev.allot.task.Shape;
 
 /**
  * A bound on what runs under a lane, which permits enforce: its cap, or its sure share for tasks
@@ -24,15 +23,6 @@ record Limit(Lane lane, Currency currency, long permits, long permitsForSlot) {
   static Limit sureShareOf(Lane lane, long slots) {
     long parts = Currency.SURE_SHARE_PARTS;
     return new Limit(lane, Currency.sureSharePermitsOf(lane), parts, Math.max(1, parts / slots));
-  }
-
-  /** A leaf's cap can bind other lanes, but its sure share never does. */
-  boolean binds(int leaf) {
-    return !currency.neverSlowed() || leaf == lane.id();
-  }
-
-  boolean covers(Shape shape) {
-    return !currency.neverSlowed() || shape.neverSlowed();
   }
 
   long usedBy(long claimedSlots, long neverSlowedSlots) {

@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.util.concurrent.UncheckedExecutionException;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 
 /** Waits for work that several threads share, and throws what that work threw. */
 final class Loading {
@@ -19,14 +17,6 @@ final class Loading {
     try {
       return cache.get(key, load);
     } catch (ExecutionException | UncheckedExecutionException e) {
-      throw causeOf(e);
-    }
-  }
-
-  static void await(Future<?> work) throws IOException {
-    try {
-      var _ = Uninterruptibles.getUninterruptibly(work);
-    } catch (ExecutionException e) {
       throw causeOf(e);
     }
   }

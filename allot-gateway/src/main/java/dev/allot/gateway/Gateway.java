@@ -2,8 +2,6 @@ package dev.allot.gateway;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.AuditPage;
-import dev.allot.api.Charges;
 import dev.allot.api.Demand;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
@@ -13,30 +11,15 @@ import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
-import dev.allot.api.Lanes;
-import dev.allot.api.LedgerReport;
-import dev.allot.api.Output;
-import dev.allot.api.OutputQuery;
-import dev.allot.api.Peers;
-import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.ResultPage;
-import dev.allot.api.Revocation;
 import dev.allot.api.Sender;
-import dev.allot.api.StopRequest;
-import dev.allot.api.Stops;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
-import dev.allot.api.TaskPage;
-import dev.allot.api.TaskQuery;
-import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
-import dev.allot.api.Token;
 import dev.allot.api.Upgrade;
-import dev.allot.api.Usage;
-import dev.allot.api.Waits;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.gateway.backup.BackupCalls;
@@ -85,9 +68,7 @@ import dev.allot.membership.Membership;
 import dev.allot.routing.Router;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.Shard;
-import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.record.JobRevision;
-import dev.allot.view.JoinTerms;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.List;
@@ -95,8 +76,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of one admitted incarnation. A method may throw an {@link ApiException} in place of
- * failing its reply.
+ * The calls of one admitted incarnation. Those that need only one of its parts are made on that
+ * part. A method may throw an {@link ApiException} in place of failing its reply.
  */
 public final class Gateway {
   private final Router router;
@@ -104,38 +85,39 @@ public final class Gateway {
   private final FreshViews fresh;
   private final WholeViews whole;
   private final Submitter submitter;
-  private final KeyConflicts conflicts;
-  private final TaskCalls tasks;
   private final FeedReader feed;
-  private final OutputReader output;
-  private final RunCalls runs;
   private final EntryCalls entries;
-  private final UseReader uses;
-  private final TaskLister lister;
-  private final ChargeReader charges;
   private final JobCalls jobs;
   private final ChainRerunner rerunner;
   private final JobChanger changer;
   private final Forecasts forecasts;
-  private final Auditor auditor;
-  private final UsageReader usage;
-  private final WaitsReader waits;
   private final DemandReader demand;
-  private final StatusReader status;
-  private final PeerCalls peers;
-  private final UpgradeCalls upgrades;
-  private final StopCalls stops;
   private final ConfigEditor editor;
   private final LaneReaper reaper;
   private final LaneSpreader spreader;
-  private final LaneCalls lanes;
-  private final TokenCalls tokens;
-  private final WorkerCalls workers;
   private final AuditStamps stamps;
-  private final AuditReader auditLog;
-  private final BackupCalls backups;
-  private final RestoreCalls restores;
-  private final ResumeCalls resumes;
+
+  public final KeyConflicts conflicts;
+  public final TaskCalls tasks;
+  public final OutputReader output;
+  public final RunCalls runs;
+  public final UseReader uses;
+  public final TaskLister lister;
+  public final ChargeReader charges;
+  public final Auditor auditor;
+  public final UsageReader usage;
+  public final WaitsReader waits;
+  public final StatusReader status;
+  public final PeerCalls peers;
+  public final UpgradeCalls upgrades;
+  public final StopCalls stops;
+  public final LaneCalls lanes;
+  public final TokenCalls tokens;
+  public final WorkerCalls workers;
+  public final AuditReader auditLog;
+  public final BackupCalls backups;
+  public final RestoreCalls restores;
+  public final ResumeCalls resumes;
 
   public Gateway(
       Context context,
@@ -205,26 +187,9 @@ public final class Gateway {
     submitter.submit(batch, caller, null, condition, reply);
   }
 
-  public void conflicts(
-      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
-    conflicts.find(tasks, caller, reply);
-  }
-
-  public void task(String id, long waitMs, Reply<Task> reply) {
-    tasks.read(id, waitMs, reply);
-  }
-
-  public void laneOf(Task task, Reply<String> reply) {
-    tasks.laneOf(task, reply);
-  }
-
   public void cancel(String id, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().poolConfig());
     tasks.cancel(id, stamps.next(condition), reply);
-  }
-
-  public void signalRevision(String id, Reply<String> reply) {
-    runs.revision(id, reply);
   }
 
   public void signal(
@@ -239,10 +204,6 @@ public final class Gateway {
   public void requeue(String id, int attempt, Precondition condition, Reply<Task> reply) {
     condition.check(router.view().poolConfig());
     runs.requeue(id, attempt, stamps.next(condition), reply);
-  }
-
-  public void addUse(Task task, Reply<Task> reply) {
-    uses.addUse(task, reply);
   }
 
   public void enter(
@@ -278,10 +239,6 @@ public final class Gateway {
     tasks.why(id, jobs, reply);
   }
 
-  public void output(String id, OutputQuery query, Reply<Output> reply) {
-    output.read(id, query, reply);
-  }
-
   public void results(
       String lane,
       @Nullable String job,
@@ -291,17 +248,8 @@ public final class Gateway {
     fresh.withLeaves(lane, reply, _ -> feed.read(lane, job, after, waitMs, reply));
   }
 
-  public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
-    lister.list(query, after, limit, reply);
-  }
-
   public long dateMs() {
     return loop.wallMs();
-  }
-
-  public void charges(
-      String lane, Charges.By by, long sinceMs, long untilMs, Reply<Charges> reply) {
-    charges.read(lane, by, sinceMs, untilMs, reply);
   }
 
   public void jobs(String lane, String job, Reply<List<Job>> reply) {
@@ -384,99 +332,18 @@ public final class Gateway {
         });
   }
 
-  public void ledger(Reply<LedgerReport> reply) {
-    auditor.audit(reply);
-  }
-
-  public void usage(long sinceMs, int steps, Reply<Usage> reply) {
-    usage.read(sinceMs, steps, reply);
-  }
-
   public void demand(Reply<Demand> reply) {
     whole.then(reply, view -> demand.read(view, reply));
-  }
-
-  public void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply) {
-    auditLog.read(filter, after, reply);
-  }
-
-  public BackupCalls backups() {
-    return backups;
-  }
-
-  public ResumeCalls resumes() {
-    return resumes;
-  }
-
-  public RestoreCalls restores() {
-    return restores;
-  }
-
-  public void waitsSince(String lane, long sinceMs, Reply<Waits> reply) {
-    waits.readSince(lane, sinceMs, reply);
-  }
-
-  public void waits(Reply<Waits> reply) {
-    waits.read(reply);
-  }
-
-  public void lanes(Reply<Lanes> reply) {
-    lanes.read(reply);
-  }
-
-  public void setLanes(Lanes wanted, boolean force, Precondition condition, Reply<Lanes> reply) {
-    lanes.set(wanted, force, condition, reply);
-  }
-
-  public void previewLanes(Lanes wanted, boolean force, Reply<Lanes> reply) {
-    lanes.preview(wanted, force, reply);
   }
 
   public void revision(Reply<Long> reply) {
     fresh.then(reply, view -> reply.ok(view.poolConfig().revision()));
   }
 
-  public void tokens(Reply<List<Token>> reply) {
-    tokens.list(reply);
-  }
-
-  public void addToken(Token wanted, String hash, Precondition condition, Reply<Token> reply) {
-    tokens.add(wanted, hash, condition, reply);
-  }
-
-  public void addJoinToken(
-      Token wanted, String hash, JoinTerms terms, Precondition condition, Reply<Token> reply) {
-    tokens.addForWorkers(wanted, hash, terms, condition, reply);
-  }
-
-  public void revokeWorker(String peer, Precondition condition, Reply<List<String>> reply) {
-    workers.revoke(peer, condition, reply);
-  }
-
   public void drainWorker(
       String peer, @Nullable Long withinMs, Precondition condition, Reply<Boolean> reply) {
     condition.check(router.view().poolConfig());
     workers.drain(peer, withinMs, stamps.next(condition), reply);
-  }
-
-  public void revokeToken(String name, Precondition condition, Reply<Revocation> reply) {
-    tokens.revoke(name, condition, reply);
-  }
-
-  public void replaceAdminToken(String hash, Precondition condition, Reply<Revocation> reply) {
-    tokens.replaceAdmin(hash, condition, reply);
-  }
-
-  public void admit(String tokenHash, PoolApi pool, Reply<PoolApi> reply) {
-    tokens.admit(tokenHash, pool, reply);
-  }
-
-  public void status(boolean ready, List<String> waitingFor, Reply<PoolStatus> reply) {
-    status.status(ready, waitingFor, reply);
-  }
-
-  public void upgrade(Reply<Upgrade> reply) {
-    upgrades.status(reply);
   }
 
   public void finishUpgrade(Precondition condition, Reply<Upgrade> reply) {
@@ -486,27 +353,5 @@ public final class Gateway {
           "ask a stable peer, as this worker serves no API once the upgrade is finished");
     }
     upgrades.finish(condition, reply);
-  }
-
-  public void stops(Reply<Stops> reply) {
-    stops.list(reply);
-  }
-
-  public void planStops(
-      StopRequest.Action action, StopRequest request, Precondition condition, Reply<Stops> reply) {
-    stops.plan(action, request, condition, reply);
-  }
-
-  public void peers(Reply<Peers> reply) {
-    peers.list(reply);
-  }
-
-  public void cordon(
-      String peer, boolean on, Precondition condition, Reply<List<Peers.Peer>> reply) {
-    peers.cordon(peer, on, condition, reply);
-  }
-
-  public void forget(String disk, Precondition condition, Reply<Boolean> reply) {
-    peers.forget(disk, condition, reply);
   }
 }

@@ -22,8 +22,4 @@ public final class SharedSpace {
   public void add(long bytes) {
     usedBytes += bytes;
   }
-
-  public long usedBytes() {
-    return usedBytes;
-  }
 }

@@ -130,12 +130,12 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void task(String id, long waitMs, Reply<Task> reply) {
-    serve(reply, (gateway, once) -> gateway.task(id, waitMs, once));
+    serve(reply, (gateway, once) -> gateway.tasks.read(id, waitMs, once));
   }
 
   @Override
   public void laneOf(Task task, Reply<String> reply) {
-    serve(reply, (gateway, once) -> gateway.laneOf(task, once));
+    serve(reply, (gateway, once) -> gateway.tasks.laneOf(task, once));
   }
 
   @Override
@@ -145,7 +145,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void signalRevision(String id, Reply<String> reply) {
-    serve(reply, (gateway, once) -> gateway.signalRevision(id, once));
+    serve(reply, (gateway, once) -> gateway.runs.revision(id, once));
   }
 
   @Override
@@ -165,7 +165,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void addUse(Task task, Reply<Task> reply) {
-    serve(reply, (gateway, once) -> gateway.addUse(task, once));
+    serve(reply, (gateway, once) -> gateway.uses.addUse(task, once));
   }
 
   @Override
@@ -181,12 +181,12 @@ final class PeerApi implements PoolApi {
   @Override
   public void conflicts(
       List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
-    serve(reply, (gateway, once) -> gateway.conflicts(tasks, caller, once));
+    serve(reply, (gateway, once) -> gateway.conflicts.find(tasks, caller, once));
   }
 
   @Override
   public void output(String id, OutputQuery query, Reply<Output> reply) {
-    serve(reply, (gateway, once) -> gateway.output(id, query, once));
+    serve(reply, (gateway, once) -> gateway.output.read(id, query, once));
   }
 
   @Override
@@ -203,7 +203,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void tasks(TaskQuery query, @Nullable String after, int limit, Reply<TaskPage> reply) {
-    serve(reply, (gateway, once) -> gateway.tasks(query, after, limit, once));
+    serve(reply, (gateway, once) -> gateway.lister.list(query, after, limit, once));
   }
 
   @Override
@@ -217,7 +217,7 @@ final class PeerApi implements PoolApi {
     serve(
         reply,
         (gateway, once) ->
-            gateway.charges(requireNonNullElse(lane, ""), by, sinceMs, untilMs, once));
+            gateway.charges.read(requireNonNullElse(lane, ""), by, sinceMs, untilMs, once));
   }
 
   @Override
@@ -272,32 +272,32 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void lanes(Reply<Lanes> reply) {
-    serve(reply, Gateway::lanes);
+    serve(reply, (gateway, once) -> gateway.lanes.read(once));
   }
 
   @Override
   public void setLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
-    serve(reply, (gateway, once) -> gateway.setLanes(lanes, force, condition, once));
+    serve(reply, (gateway, once) -> gateway.lanes.set(lanes, force, condition, once));
   }
 
   @Override
   public void previewLanes(Lanes lanes, boolean force, Reply<Lanes> reply) {
-    serve(reply, (gateway, once) -> gateway.previewLanes(lanes, force, once));
+    serve(reply, (gateway, once) -> gateway.lanes.preview(lanes, force, once));
   }
 
   @Override
   public void upgrade(Reply<Upgrade> reply) {
-    serve(reply, Gateway::upgrade);
+    serve(reply, (gateway, once) -> gateway.upgrades.status(once));
   }
 
   @Override
   public void pause(Reply<Pause> reply) {
-    serve(reply, (gateway, once) -> gateway.resumes().show(once));
+    serve(reply, (gateway, once) -> gateway.resumes.show(once));
   }
 
   @Override
   public void resume(Resume wanted, Reply<Pause> reply) {
-    serve(reply, (gateway, once) -> gateway.resumes().resume(wanted, condition, once));
+    serve(reply, (gateway, once) -> gateway.resumes.resume(wanted, condition, once));
   }
 
   @Override
@@ -317,22 +317,22 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void stops(Reply<Stops> reply) {
-    serve(reply, Gateway::stops);
+    serve(reply, (gateway, once) -> gateway.stops.list(once));
   }
 
   @Override
   public void planStops(StopRequest.Action action, StopRequest request, Reply<Stops> reply) {
-    serve(reply, (gateway, once) -> gateway.planStops(action, request, condition, once));
+    serve(reply, (gateway, once) -> gateway.stops.plan(action, request, condition, once));
   }
 
   @Override
   public void peers(Reply<Peers> reply) {
-    serve(reply, Gateway::peers);
+    serve(reply, (gateway, once) -> gateway.peers.list(once));
   }
 
   @Override
   public void cordon(String peer, boolean on, Reply<List<Peers.Peer>> reply) {
-    serve(reply, (gateway, once) -> gateway.cordon(peer, on, condition, once));
+    serve(reply, (gateway, once) -> gateway.peers.cordon(peer, on, condition, once));
   }
 
   @Override
@@ -354,17 +354,17 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void forget(String disk, Reply<Boolean> reply) {
-    serve(reply, (gateway, once) -> gateway.forget(disk, condition, once));
+    serve(reply, (gateway, once) -> gateway.peers.forget(disk, condition, once));
   }
 
   @Override
   public void ledger(Reply<LedgerReport> reply) {
-    serve(reply, Gateway::ledger);
+    serve(reply, (gateway, once) -> gateway.auditor.audit(once));
   }
 
   @Override
   public void usage(long sinceMs, int steps, Reply<Usage> reply) {
-    serve(reply, (gateway, once) -> gateway.usage(sinceMs, steps, once));
+    serve(reply, (gateway, once) -> gateway.usage.read(sinceMs, steps, once));
   }
 
   @Override
@@ -374,7 +374,7 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void audit(AuditFilter filter, @Nullable String after, Reply<AuditPage> reply) {
-    serve(reply, (gateway, once) -> gateway.audit(filter, after, once));
+    serve(reply, (gateway, once) -> gateway.auditLog.read(filter, after, once));
   }
 
   @Override
@@ -385,12 +385,13 @@ final class PeerApi implements PoolApi {
   @Override
   public void waitsSince(@Nullable String lane, long sinceMs, Reply<Waits> reply) {
     serve(
-        reply, (gateway, once) -> gateway.waitsSince(requireNonNullElse(lane, ""), sinceMs, once));
+        reply,
+        (gateway, once) -> gateway.waits.readSince(requireNonNullElse(lane, ""), sinceMs, once));
   }
 
   @Override
   public void waits(Reply<Waits> reply) {
-    serve(reply, Gateway::waits);
+    serve(reply, (gateway, once) -> gateway.waits.read(once));
   }
 
   @Override
@@ -407,22 +408,24 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void tokens(Reply<List<Token>> reply) {
-    serve(reply, Gateway::tokens);
+    serve(reply, (gateway, once) -> gateway.tokens.list(once));
   }
 
   @Override
   public void addToken(Token wanted, String hash, Reply<Token> reply) {
-    serve(reply, (gateway, once) -> gateway.addToken(wanted, hash, condition, once));
+    serve(reply, (gateway, once) -> gateway.tokens.add(wanted, hash, condition, once));
   }
 
   @Override
   public void addJoinToken(Token wanted, String hash, JoinTerms terms, Reply<Token> reply) {
-    serve(reply, (gateway, once) -> gateway.addJoinToken(wanted, hash, terms, condition, once));
+    serve(
+        reply,
+        (gateway, once) -> gateway.tokens.addForWorkers(wanted, hash, terms, condition, once));
   }
 
   @Override
   public void revokeWorker(String peer, Reply<List<String>> reply) {
-    serve(reply, (gateway, once) -> gateway.revokeWorker(peer, condition, once));
+    serve(reply, (gateway, once) -> gateway.workers.revoke(peer, condition, once));
   }
 
   @Override
@@ -432,17 +435,17 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void revokeToken(String name, Reply<Revocation> reply) {
-    serve(reply, (gateway, once) -> gateway.revokeToken(name, condition, once));
+    serve(reply, (gateway, once) -> gateway.tokens.revoke(name, condition, once));
   }
 
   @Override
   public void replaceAdminToken(String hash, Reply<Revocation> reply) {
-    serve(reply, (gateway, once) -> gateway.replaceAdminToken(hash, condition, once));
+    serve(reply, (gateway, once) -> gateway.tokens.replaceAdmin(hash, condition, once));
   }
 
   @Override
   public void forTeam(String tokenHash, Reply<PoolApi> reply) {
-    serve(reply, (gateway, once) -> gateway.admit(tokenHash, this, once));
+    serve(reply, (gateway, once) -> gateway.tokens.admit(tokenHash, this, once));
   }
 
   @Override
@@ -454,7 +457,7 @@ final class PeerApi implements PoolApi {
           new PoolStatus(
               life.context.self().toString(), false, 0, 0, 0, List.of(), List.of(), waitingFor));
     } else {
-      serve(reply, (gateway, once) -> gateway.status(life.caughtUp(), waitingFor, once));
+      serve(reply, (gateway, once) -> gateway.status.status(life.caughtUp(), waitingFor, once));
     }
   }
 
@@ -472,8 +475,7 @@ final class PeerApi implements PoolApi {
       if (confirmed) {
         serve(
             reply,
-            (gateway, once) ->
-                gateway.restores().abandon(shard, condition, once.mapping(_ -> loss)));
+            (gateway, once) -> gateway.restores.abandon(shard, condition, once.mapping(_ -> loss)));
       } else {
         reply.ok(loss);
       }

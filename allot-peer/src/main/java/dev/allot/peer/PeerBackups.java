@@ -22,7 +22,7 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
     implements BackupApi {
   @Override
   public void head(Reply<BackupHead> reply) {
-    api.serve(reply, (gateway, once) -> gateway.backups().head(once));
+    api.serve(reply, (gateway, once) -> gateway.backups.head(once));
   }
 
   @Override
@@ -30,7 +30,7 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
     api.serve(
         reply,
         (gateway, once) -> {
-          gateway.backups().page(pool, shard, after, once);
+          gateway.backups.page(pool, shard, after, once);
           // Shard 0 is often read twice.
           if (after == null
               && shard
@@ -42,17 +42,17 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
 
   @Override
   public void latestView(Reply<View> reply) {
-    api.serve(reply, (gateway, once) -> gateway.backups().latestView(once));
+    api.serve(reply, (gateway, once) -> gateway.backups.latestView(once));
   }
 
   @Override
   public void savedWithFiles(Reply<Boolean> reply) {
-    api.serve(reply, (gateway, once) -> gateway.backups().savedWithFiles(once));
+    api.serve(reply, (gateway, once) -> gateway.backups.savedWithFiles(once));
   }
 
   @Override
   public void keptResults(int shard, KeptResults.Query query, Reply<KeptResults.Page> reply) {
-    api.serve(reply, (gateway, once) -> gateway.backups().keptResults(shard, query, once));
+    api.serve(reply, (gateway, once) -> gateway.backups.keptResults(shard, query, once));
   }
 
   @Override
@@ -75,13 +75,11 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
         reply,
         (gateway, once) -> {
           SavedConfig saved = SavedConfig.decode(state);
-          gateway
-              .restores()
-              .refill(
-                  saved,
-                  shards,
-                  condition,
-                  Reply.of(waiting -> force(waiting, saved, once), once::fail));
+          gateway.restores.refill(
+              saved,
+              shards,
+              condition,
+              Reply.of(waiting -> force(waiting, saved, once), once::fail));
         });
   }
 
@@ -102,11 +100,11 @@ record PeerBackups(PeerApi api, Supplier<Incarnation> present, Precondition cond
   @Override
   public void load(String backup, int shard, byte[] rows, Reply<Integer> reply) {
     api.serve(
-        reply, (gateway, once) -> gateway.restores().load(backup, shard, rows, condition, once));
+        reply, (gateway, once) -> gateway.restores.load(backup, shard, rows, condition, once));
   }
 
   @Override
   public void finish(String backup, Reply<Boolean> reply) {
-    api.serve(reply, (gateway, once) -> gateway.restores().finish(backup, condition, once));
+    api.serve(reply, (gateway, once) -> gateway.restores.finish(backup, condition, once));
   }
 }

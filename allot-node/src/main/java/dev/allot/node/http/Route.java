@@ -32,55 +32,24 @@ public record Route(
   }
 
   public static Route get(String path, Access access, Handler handler) {
-    return new Route(
-        HttpMethod.GET,
-        path,
-        access,
-        List.of(),
-        handler,
-        false,
-        false,
-        Access.OPERATOR,
-        MAX_BODY_BYTES);
+    return of(HttpMethod.GET, path, access, handler);
   }
 
   public static Route post(String path, Access access, Handler handler) {
-    return new Route(
-        HttpMethod.POST,
-        path,
-        access,
-        List.of(),
-        handler,
-        false,
-        false,
-        Access.OPERATOR,
-        MAX_BODY_BYTES);
+    return of(HttpMethod.POST, path, access, handler);
   }
 
   public static Route put(String path, Access access, Handler handler) {
-    return new Route(
-        HttpMethod.PUT,
-        path,
-        access,
-        List.of(),
-        handler,
-        false,
-        false,
-        Access.OPERATOR,
-        MAX_BODY_BYTES);
+    return of(HttpMethod.PUT, path, access, handler);
   }
 
   public static Route delete(String path, Access access, Handler handler) {
+    return of(HttpMethod.DELETE, path, access, handler);
+  }
+
+  private static Route of(HttpMethod method, String path, Access access, Handler handler) {
     return new Route(
-        HttpMethod.DELETE,
-        path,
-        access,
-        List.of(),
-        handler,
-        false,
-        false,
-        Access.OPERATOR,
-        MAX_BODY_BYTES);
+        method, path, access, List.of(), handler, false, false, Access.OPERATOR, MAX_BODY_BYTES);
   }
 
   public Route withQuery(String... names) {

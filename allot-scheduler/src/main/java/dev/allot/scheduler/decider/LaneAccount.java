@@ -235,10 +235,6 @@ final class LaneAccount {
     return Math.min(chargedSurplus, reportedSurplus + Math.abs(reportedSurplus) / 2);
   }
 
-  double lagMs() {
-    return lagMs;
-  }
-
   /**
    * The slots that it counts as having. A slowed task counts whole, so that a lane which is over
    * its share shrinks, unless the lane is falling behind all the same.

@@ -67,10 +67,6 @@ final class RoomSearch {
     return !reserved.isEmpty();
   }
 
-  boolean open() {
-    return open;
-  }
-
   /** Whether it awaits prices, and has not been turned away yet. */
   boolean hopeful() {
     return open && obstacle == null;

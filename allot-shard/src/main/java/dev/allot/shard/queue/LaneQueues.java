@@ -77,10 +77,6 @@ public final class LaneQueues {
       return waitingTasks;
     }
 
-    public long waitingSlots() {
-      return waitingTasks * shape.slots();
-    }
-
     /** Leaves out those that are held back, or wait for other jobs or for their own job's limit. */
     public long startableTasks() {
       return startableTasks;
