@@ -42,3 +42,9 @@ The same pool was put through two of the manual's recipes.
 | Move edge cases and tuning constants to the entry that explains their design | Chosen. Each entry has them under a last heading. |
 
 The manual now has under 40,000 words, with new pages on common uses. The cost is that a reader who meets a rare case must rely on its error message or search this journal, and that nobody keeps the moved details up to date. Promises stayed in the manual.
+
+## The pages on notebooks and containers
+
+Both were run on a real pool from the archive. JupyterLab ran as a task, and a cell's `Executor` gave the right sum through its kernel. The worker ran under Podman 4.3 with runc, on a host with both versions of cgroups, in an image made by debootstrap. Docker, Kubernetes and a host with only cgroup v2 were not tried.
+
+`--privileged` alone gave no cgroups under version 1. Without a cgroup namespace, the container's own group is mounted as the root, while `/proc/self/cgroup` still gives the whole path. With `--cgroupns private` the two agree. An unprivileged container ran tasks under Landlock, hid the join token from them, and enforced `--memory`. A stop waited for a task of 8 s, and the worker came back as the same disk.
