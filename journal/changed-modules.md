@@ -17,7 +17,7 @@ A first trial refused on any change to any module. It refused 10 of the 38 sound
 
 Five tests that passed in 0.8.0 are refused now. In four, the script changes a global that the call reads, in a way that happens not to matter. In the fifth, a module that stays behind wrote an entry that another then overwrote.
 
-The rule for caches is a guess from text, and so the weak point. `def load(path="default"): if CONFIG is None: ...` asks first too, so the rule follows each parameter into what is stored. A cache whose content depends on something that has since changed, such as a file, is filled afresh on the peer.
+The rule for caches is a guess from text, and so the weak point. `def load(path="default"): if CONFIG is None: ...` asks first too, so the rule follows each parameter into what is stored. A cache whose content depends on something that has since changed, such as a file, is filled afresh on the peer, which now [compares the two](comparing-on-the-peer.md).
 
 ## Objects by name
 
@@ -46,6 +46,6 @@ It is in one pickle with the function, so that both have the same globals. The c
 
 These details held when the manual was shortened for 0.9.0.
 
-A change is let through if the initializer's code may make it too: if it assigns that global, uses that object, or gets the module in `initargs`. It must then really make it. If it raises, the calls fail with `task_failed`.
+What is let through, for an initializer or as a cache, is now [compared on the peer](comparing-on-the-peer.md). If the initializer raises, the calls fail with `task_failed`.
 
-A cache does not count as changed if the call's own code fills it on demand, from no variable of the environment, random number or changed setting, and nothing else changes what it holds. The client reads that from the text of your script or notebook and of your modules. If a harmless cache or counter is refused, have the initializer fill it, or give it that module. The check reads each global that the call reaches at every `submit`, and once for a `map`. That takes about 5 ms for a dict of 100,000 numbers, 40 ms for an array of 100 MB, and seconds for a package of hundreds of modules, which you should rather install. Some state is never seen.
+A cache does not count as changed if the call's own code fills it on demand, from no variable of the environment, random number or changed setting, and nothing else changes what it holds. The client reads that from the text of your script or notebook and of your modules. If a harmless cache or counter is refused, name its module in `fresh_modules`. The check reads each global that the call reaches at every `submit`, and once for a `map`. That takes about 5 ms for a dict of 100,000 numbers, 40 ms for an array of 100 MB, and seconds for a package of hundreds of modules, which you should rather install. Some state is never seen.

@@ -69,6 +69,23 @@ def uses_in(script: ast.Module, modules: tuple[ast.Module, ...]) -> Uses:
     return uses
 
 
+def may_read_empty(block: list[ast.stmt], name: str, fillers: set[str]) -> bool:
+    """Whether this code comes to a cache on a way that calls no filler first."""
+    for statement in block:
+        inner = [part for _, part in ast.iter_fields(statement) if _is_block(part)]
+        nested = {id(each) for part in inner for each in part}
+        named = names_in(*(e for e in ast.iter_child_nodes(statement) if id(e) not in nested))
+        if named & fillers:
+            return False
+        if name in named or any(may_read_empty(part, name, fillers) for part in inner):
+            return True
+    return False
+
+
+def _is_block(part: object) -> bool:
+    return isinstance(part, list) and bool(part) and isinstance(part[0], ast.stmt)
+
+
 class _Scope:
     def __init__(self, name: str, nodes: list[ast.AST]) -> None:
         self.name, self.nodes = name, nodes

@@ -22,6 +22,8 @@ class Writes:
     others: set[str] = field(default_factory=set)
     # Those whose keys come from a filler's parameters.
     memos: set[str] = field(default_factory=set)
+    # For how many levels of keys each is filled entry by entry.
+    depths: dict[str, int] = field(default_factory=dict)
 
 
 @functools.lru_cache(maxsize=64)
@@ -31,8 +33,11 @@ def writes_in(script: ast.Module, modules: tuple[ast.Module, ...]) -> Writes:
     nodes = (node for tree in (script, *modules) for node in ast.walk(tree))
     functions = [node for node in nodes if isinstance(node, Function)]
     for function in functions:
-        for name, is_fill, is_memo in _judge(function):
+        if any("cached_property" in ast.unparse(each) for each in function.decorator_list):
+            found.depths.setdefault(function.name, 0)
+        for name, is_fill, is_memo, depth in _judge(function):
             if is_fill or function.name == HOOK:
+                found.depths[name] = max(depth, found.depths.get(name, 0))
                 found.fillers.setdefault(name, set()).add(function.name)
                 if is_memo and function.name != HOOK:
                     found.memos.add(name)
@@ -44,7 +49,7 @@ def writes_in(script: ast.Module, modules: tuple[ast.Module, ...]) -> Writes:
     return found
 
 
-def _judge(function: Function) -> Iterator[tuple[str, bool, bool]]:
+def _judge(function: Function) -> Iterator[tuple[str, bool, bool, int]]:
     """A fill asks first whether it is needed, and stores nothing that its key does not decide."""
     nodes = list(ast.walk(function))
     declared = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
@@ -78,7 +83,11 @@ def _judge(function: Function) -> Iterator[tuple[str, bool, bool]]:
         goes_on = name in names_in(*values, *_last_assigned(values, nodes))
         is_memo = bool(inputs(keys))
         marks = is_memo and all(isinstance(each, ast.Constant) for each in values)
-        yield name, asks and not (goes_on or marks) and inputs(values) <= inputs(keys), is_memo
+        is_fill = asks and not (goes_on or marks) and inputs(values) <= inputs(keys)
+        # Keys that come from neither, as in a loop over a file, make up one value.
+        is_keyed = is_memo or (keys and all(isinstance(each, ast.Constant) for each in keys))
+        nests = any(ast.unparse(each) == "{}" for each in values)
+        yield name, is_fill, is_memo, len(keys) + nests if is_keyed else 0
 
 
 def _last_assigned(values: list[ast.AST], nodes: list[ast.AST]) -> Iterator[ast.AST]:

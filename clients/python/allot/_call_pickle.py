@@ -15,13 +15,13 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from allot import _annotations, _environment, _globals, _pickler
-from allot._changed_modules import refuse_changes
+from allot import _annotations, _environment, _globals, _pickler, _program
+from allot._changed_modules import PLAIN, SetUp, refuse_changes
+from allot._comparison import Expected
 from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
-from allot._initializer import SetUp
 from allot._own_code import is_own_module
-from allot._parcel import Pieces, TooLargeError
+from allot._parcel import COMPARED, Pieces, TooLargeError
 from allot._preload import module_of
 from allot._shared_arrays import SharedArrays
 
@@ -47,6 +47,7 @@ class Head(NamedTuple):
     # A library may note each subclass that is made, so it must see those of one call only.
     needs_new_process: bool
     has_set_up: bool
+    expected: Expected | None
 
 
 class PickledCall(NamedTuple):
@@ -61,24 +62,28 @@ class PickledCall(NamedTuple):
     def may_follow(self, last: "PickledCall") -> bool:
         """In one process. An initializer runs once there, and sets up only its own pickle."""
         is_set_up = not self.head.has_set_up or self.head is last.head
+        # A cache that another call has filled could no longer be compared.
+        is_set_up &= self.head.expected is None or self.head.expected == last.head.expected
         return is_set_up and not self.head.needs_new_process
 
 
 def dumps(
-    bare: tuple[object, object, object], set_up: SetUp | None = None, classes: Sequence[type] = ()
+    bare: tuple[object, object, object], set_up: SetUp = PLAIN, classes: Sequence[type] = ()
 ) -> Head:
     """Its pieces refer to the call's large arrays, so they must be used before those change."""
     generators, arrays = Generators(), SharedArrays()
     generators.take(bare[0])
     # In one pickle, the initializer and the function have the same globals.
-    call = *bare, set_up
+    call = *bare, set_up.call
     (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
     arrays_overlap = arrays.plan()
     if (imported := pickler.imported_objects()) or arrays_overlap:
         pickler = _CallPickler(pieces := Pieces(), generators, arrays)
         pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
-    refuse_changes(generators, pickler.modules, set_up)
+    if expected := refuse_changes(generators, pickler.modules, set_up):
+        tail = pickle.dumps((_program.comparison(), *expected))
+        pieces.write(tail + len(tail).to_bytes(4, "little") + COMPARED)
     bases = (kind for kind in pickler.definitions if type.__subclasses__(kind))
     if pickler.lists_subclasses and (base := next(bases, None)):
         raise pickle.PicklingError(
@@ -95,28 +100,36 @@ def dumps(
         frozenset(pickler.modules),
         has_generator=bool(generators.snapshots),
         needs_new_process=not packages <= sys.stdlib_module_names,
-        has_set_up=set_up is not None,
+        has_set_up=set_up.call is not None,
+        expected=expected,
     )
 
 
 class RowPickler:
     """Pickles the calls of a `map`. As far as it can, it pickles their function only once."""
 
-    def __init__(self, function: object, set_up: SetUp | None = None) -> None:
+    def __init__(self, function: object, set_up: SetUp = PLAIN) -> None:
         self._function = function
         self._set_up = set_up
         self._head: Head | None = None
         self._classes: list[type] = []
         self._draws = functools.cache(self._check)
+        # Arguments' code for which the function's pickle has too little to compare.
+        self._compared: list[Any] = []
 
     def _check(self, definition: object, modules: frozenset[str]) -> bool:
-        """Whether an argument's code leads to a generator. It raises if it would lack a change."""
+        """Whether an argument's code must be in one pickle with the function, as it leads to a
+        generator, or to more for a peer to compare. It raises if it would lack a change.
+        """
         (probe := Probe()).follow(definition)
         if probe.snapshots:
             return True
         probe.follow(self._function)
-        refuse_changes(probe, {*modules, module_of(definition)}, self._set_up)
-        return False
+        expected = refuse_changes(probe, {*modules, module_of(definition)}, self._set_up)
+        if not expected or (self._head and _covers(self._head.expected, expected)):
+            return False
+        self._compared.append(definition)
+        return True
 
     def dump(self, row: tuple[Any, ...]) -> PickledCall:
         bare: tuple[object, object, object] = self._function, (), {}
@@ -136,10 +149,17 @@ class RowPickler:
             whole = _copied(dumps((self._function, row, {}), self._set_up))
         known = set(map(id, head.definitions))
         new = [kind for kind in whole.definitions if id(kind) not in known]
+        new += self._compared
+        self._compared = []
         if new and len(self._classes) < _MOST_SHARED_CLASSES:
             self._classes += new
+            self._draws.cache_clear()
             self._head = None
         return PickledCall(whole)
+
+
+def _covers(has: Expected | None, needs: Expected) -> bool:
+    return has is not None and all({*n} <= {*h} for h, n in zip(has, needs, strict=True))
 
 
 def _copied(head: Head) -> Head:

@@ -15,12 +15,14 @@ import sys
 import threading
 import time
 import traceback
+import zlib
 from typing import Any, BinaryIO
 
 import cloudpickle
 
 from allot._parcel import (
     CALL_FOLDER,
+    COMPARED,
     DURABLE_BYTES,
     IN_STORE,
     OUTCOME_FILE,
@@ -61,23 +63,44 @@ class _Loader:
 
     def __init__(self) -> None:
         self._kept: Any = None
-        self.failure: _Outcome | None = None
+        self._comparison: Any = None
+        self._failure: _Outcome | None = None
 
     def load(self, call: memoryview, arguments: memoryview) -> tuple[Any, Any, Any, list[type]]:
         if not (loaded := self._kept):
             # Or else a chunk's second call would get the classes of its first, as that left them.
             cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.clear()
+            if call[-1:] == COMPARED and not self._comparison:
+                size = int.from_bytes(call[-5:-1], "little")
+                source, *expected = pickle.loads(call[-5 - size :])
+                names: dict[str, Any] = {"__name__": "allot"}
+                exec(zlib.decompress(source), names)
+                self._comparison = names["Comparison"](*expected)
             loaded = pickle.loads(call)
         (function, args, kwargs, set_up), definitions, *_ = loaded
         if set_up and not self._kept:
             self._kept = loaded
             try:
-                set_up[0](*set_up[1])
+                if self._comparison:
+                    self._refuse(self._comparison.set_up(set_up[0], *set_up[1]))
+                else:
+                    set_up[0](*set_up[1])
             except (Exception, SystemExit) as error:
                 cause = f"its initializer raised {error!r}"
-                self.failure = _failed("task_failed", cause, traceback.format_exc())
+                self._failure = _failed("task_failed", cause, traceback.format_exc())
         args = load_value(arguments, definitions) if arguments else args
         return function, args, kwargs, definitions
+
+    def run(self, loaded: tuple[Any, Any, Any, list[type]]) -> _Outcome:
+        outcome = self._failure or _call(*loaded)
+        if self._comparison and not self._failure:
+            raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
+            self._refuse(self._comparison.after_call(), raised)
+        return self._failure or outcome
+
+    def _refuse(self, lack: str | None, text: str = "") -> None:
+        if lack:
+            self._failure = _failed("cannot_travel", f"the call would lack a change: {lack}", text)
 
 
 def _call(function: Any, args: Any, kwargs: Any, definitions: list[type]) -> _Outcome:
@@ -184,7 +207,7 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome
         if cutoff and not cutoff.admits_another(outcomes):
             break
         if loaded:
-            failure, value = loader.failure or _call(*loaded)
+            failure, value = loader.run(loaded)
         del loaded
         # The pieces may refer to memory that the next call changes.
         outcomes.append((failure, Pieces([b"".join(value)]) if items else value))

@@ -17,8 +17,8 @@ from allot import _arguments, _call_pickle, _parcel, _preload, _program
 from allot._call_pickle import PickledCall
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
-from allot._changed_modules import ChangedModuleError
-from allot._initializer import SetUp
+from allot._changed_modules import HASH_KEY, PLAIN, ChangedModuleError, SetUp
+from allot._comparison import KEY_VARIABLE
 from allot._local_modules import own_folders
 from allot._parcel import Pieces
 from allot._pickler import load_value
@@ -81,7 +81,7 @@ class Caller:
         folder: Path | None,
         preload: Sequence[str] = (),
         store: CallStore | None = None,
-        set_up: SetUp | None = None,
+        set_up: SetUp = PLAIN,
     ) -> None:
         self._set_up = set_up
         self._client = client
@@ -125,7 +125,10 @@ class Caller:
         argv = _arguments.as_text(tuple(map(str, sys.argv)))
         context = f"{_PROGRAM_DIGEST}{sets}"
         preloaded = [*self._preload, *_preload.choose(frozenset(named))]
-        room = self._room - len(ascii((argv, name, key, key, stem, preloaded)))
+        env = {_arguments.VARIABLE: argv}
+        if any(call.head.expected for call in calls):
+            env[KEY_VARIABLE] = HASH_KEY
+        room = self._room - len(ascii((env, name, key, key, stem, preloaded)))
 
         def spill(data: Pieces) -> bytes:
             if stem or not self._store:
@@ -148,7 +151,7 @@ class Caller:
             stdin=pickle.dumps(
                 (*task, self._stored_from, bool(sets) and not self._has_own_files), protocol=4
             ),
-            env={**(self._template.env or {}), _arguments.VARIABLE: argv},
+            env={**(self._template.env or {}), **env},
             fork_server=server,
             send=sets or None,
         )

@@ -1,62 +1,152 @@
-"""Refuses a call that would lack a change to the program's own modules. It repairs nothing."""
+"""Refuses a call that would lack a change to the program's own modules. It repairs nothing.
+
+What it lets through, as a cache or for an initializer, `_comparison` checks on the peer.
+"""
 
 import ast
 import functools
+import itertools
+import secrets
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from importlib.util import resolve_name
+from typing import Any, NamedTuple
 
-from allot._cache_misuse import uses_in
-from allot._caches import HOOK, writes_in
+from allot._cache_misuse import may_read_empty, uses_in
+from allot._caches import HOOK, Function, writes_in
+from allot._comparison import WAY_OUT, Expected, Hasher, name_of, value_at
+from allot._digest import CACHED, Digester, FieldPath, fields_of
 from allot._generators import Generators
 from allot._imported import Home, namespace_of, nodes_of, own_modules
-from allot._initializer import Initializer, SetUp
-from allot._module_state import Path, changes, globals_of, imported
+from allot._module_state import changes, globals_of, imported
 from allot._own_code import is_own_module
-from allot._pickler import CACHED
 
-_WAY_OUT = "Executor(initializer=...), which runs in each task's process"
+HASH_KEY = secrets.token_hex(16)
+_INITIALIZER = "Executor(initializer=...), which runs in each task's process"
 _NO_TEXT = ast.Module([], [])
+# Each cache's hashes, for as long as its digest stays the same.
+_hashed: dict[tuple[str, FieldPath], tuple[object, bytes]] = {}
+
+
+class SetUp(NamedTuple):
+    """What an executor was told about its calls' processes."""
+
+    # The initializer, and its arguments.
+    call: tuple[Callable[..., object], tuple[Any, ...]] | None = None
+    fresh_modules: tuple[str, ...] = ()
+
+    def is_fresh(self, module: str) -> bool:
+        return any(f"{module}.".startswith(f"{each}.") for each in self.fresh_modules)
+
+
+PLAIN = SetUp()
 
 
 class ChangedModuleError(Exception):
     pass
 
 
-def refuse_changes(reach: Generators, named: Iterable[str], set_up: SetUp | None) -> None:
-    """`named` has the modules that the call's pickle imports."""
+def refuse_changes(reach: Generators, named: Iterable[str], set_up: SetUp) -> Expected | None:
+    """Returns what only a peer can check. `named` has the modules that the pickle imports."""
     reach.widen()
-    if not (read := sorted(_read_by(reach))):
-        return
-    initializer = functools.cache(lambda: Initializer(set_up))
+    if not (read := sorted(home for home in _read_by(reach) if not set_up.is_fresh(home[0]))):
+        return None
+    packages = frozenset(module.partition(".")[0] for module in own_modules())
+    expected = Expected(packages, {}, {}, [], [], [])
+
+    def leave_to_initializer(needs: list[Any], need: object, error: str) -> None:
+        if not set_up.call:
+            raise ChangedModuleError(f"{error} in {_INITIALIZER}; {WAY_OUT}")
+        needs.append(need)
+
     on_peer = functools.cache(
-        lambda: _imported_with(
-            frozenset((*named, *reach.imported_inside, *initializer().imports)), len(sys.modules)
-        )
+        lambda: _imported_with(frozenset((*named, *reach.imported_inside)), len(sys.modules))
     )
+    is_cache = functools.cache(lambda module, path: _is_cache(module, path, reach))
     for module, name in read:
-        paths = (path for path in changes(module, name) if not _is_cache(path, reach))
-        path = next(paths, None) or _changed_in_cache(module, name)
-        if path and not initializer().may_change(module, name):
-            raise ChangedModuleError(
-                f"{module}.{'.'.join(path)} has changed since its import, and a peer imports"
-                f" {module} anew; pass the value as an argument, or make the change in {_WAY_OUT}"
-            )
-        authors = imported(module).changed_by.get(name)
-        if authors and (absent := authors - on_peer()) and not initializer().imports_by_text:
-            raise ChangedModuleError(
-                f"importing {min(absent)} has changed {module}.{name}, but the call does not import"
-                f" {min(absent)}; import it in the function, or in {_WAY_OUT}"
-            )
-    for module in {module for module, _ in read}:
-        for other, name in imported(module).after:
-            is_taken = name in _named_at_import(_file_of(module)) and other in _imports_of(module)
-            if is_taken and not initializer().may_change(other, name):
-                raise ChangedModuleError(
-                    f"{other}.{name} was changed before {module} was imported, and a peer imports"
-                    f" both anew; make the change and then the import in {_WAY_OUT}"
+        for path in (*changes(module, name), *_filled_by_functools(module, name)):
+            whole = tuple(itertools.takewhile(lambda each: each[0] != "[", path))
+            if not is_cache(module, whole):
+                error = (
+                    f"{name_of(module, whole)} has changed since its import, and a peer imports"
+                    f" {module} anew; pass the value as an argument, or make the change"
                 )
+                leave_to_initializer(expected.changes, (module, path), error)
+            elif (module, whole) not in expected.caches:
+                _expect_cache(module, whole, reach, expected)
+        authors = imported(module).changed_by.get(name)
+        for absent in sorted(authors - on_peer()) if authors else ():
+            error = (
+                f"importing {absent} has changed {module}.{name}, but the call does not import"
+                f" {absent}; import it in the function, or"
+            )
+            leave_to_initializer(expected.imports, absent, error)
+    for module in sorted({module for module, _ in read}):
+        for other, name in sorted(imported(module).after):
+            is_taken = name in _named_at_import(_file_of(module)) and other in _imports_of(module)
+            if is_taken and not set_up.is_fresh(other):
+                error = (
+                    f"{other}.{name} was changed before {module} was imported, and a peer imports"
+                    " both anew; make the change and then the import"
+                )
+                leave_to_initializer(expected.changes, (other, (name,)), error)
+                expected.late_imports.append(module)
+    return expected if expected.caches or expected.changes or expected.imports else None
+
+
+def _expect_cache(module: str, path: FieldPath, reach: Generators, expected: Expected) -> None:
+    name, writes = path[-1], writes_in(*_program())
+    expected.depths.update({n: d for n, d in writes.depths.items() if n not in writes.others})
+    if type(_holders(module, path)[-1]) is CACHED:
+        expected.depths[name] = 1
+    value = value_at(module, path, is_own_module)
+    digest = Digester(is_own_module, module).of(value), dict(expected.depths)
+    if _hashed.get((module, path), (None,))[0] != digest:
+        hasher = Hasher(HASH_KEY, is_own_module, expected.depths)
+        parts = hasher.parts(value, expected.depths.get(name, 0), {})
+        _hashed[module, path] = digest, b"".join(at + part for at, part in parts.items() if part)
+    run = {function.__code__.co_name for function in reach.functions}
+    is_blind = not run.isdisjoint(_blind_readers(_program(), name))
+    expected.caches[module, path] = _hashed[module, path][1], is_blind
+
+
+@functools.lru_cache(maxsize=256)
+def _blind_readers(program: tuple[ast.Module, tuple[ast.Module, ...]], name: str) -> set[str]:
+    fillers = writes_in(*program).fillers.get(name, {HOOK})
+    if HOOK in fillers:
+        return set()
+    found = set()
+    for node in (node for tree in (program[0], *program[1]) for node in ast.walk(tree)):
+        if isinstance(node, ast.Lambda):
+            title, body = "<lambda>", [ast.Expr(node.body)]
+        elif isinstance(node, Function) and node.name not in (*fillers, "__init__"):
+            title, body = node.name, node.body  # type: ignore[assignment]
+        else:
+            continue
+        if may_read_empty(list(body), name, fillers):
+            found.add(title)
+    return found
+
+
+def _holders(module: str, path: FieldPath) -> list[object]:
+    """The objects on the way to a part, and that part."""
+    found = [namespace_of(module).get(path[0])]
+    for name in path[1:]:
+        found.append((fields_of(found[-1], is_own_module) or {}).get(name))
+    return found
+
+
+def _filled_by_functools(module: str, name: str) -> Iterator[FieldPath]:
+    value = namespace_of(module).get(name)
+    members = fields_of(value, is_own_module) if issubclass(type(value), type) else None
+    for path, each in ((name,), value), *(((name, n), v) for n, v in (members or {}).items()):
+        if type(each) is CACHED and is_own_module(str(each.__module__)) and each.cache_info()[3]:
+            yield path
+
+
+def _program() -> tuple[ast.Module, tuple[ast.Module, ...]]:
+    return _script(), tuple(_tree_of(_file_of(each)) for each in own_modules())
 
 
 def _read_by(reach: Generators) -> Iterator[Home]:
@@ -71,10 +161,17 @@ def _read_by(reach: Generators) -> Iterator[Home]:
                 yield module, name
 
 
-def _is_cache(path: Path, reach: Generators) -> bool:
+def _is_cache(module: str, path: FieldPath, reach: Generators) -> bool:
     """Only code that the call runs too fills it. With no script to read, only hooks count."""
     name, files = path[-1], list(map(_file_of, own_modules()))
+    *owners, value = _holders(module, path)
+    if type(value) is CACHED and not changes(module, path[0]).count(path):
+        # As by `settings().rate = 5`.
+        return not uses_in(_script(), ()).is_changed(name, [name])
     writes = writes_in(_script(), tuple(_tree_of(each) for each in files if _has(each, name)))
+    members = (vars(base).get(name) for owner in owners[-1:] for base in type(owner).__mro__)
+    if functools.cached_property in map(type, members):
+        return name not in writes.others
     run = {function.__code__.co_name for function in reach.functions}
     if _script() is _NO_TEXT:
         run &= {HOOK}
@@ -84,7 +181,7 @@ def _is_cache(path: Path, reach: Generators) -> bool:
         return False
     if writes.fillers[name] == {HOOK}:
         return True
-    program = _script(), tuple(map(_tree_of, files))
+    program = _program()
     written = writes_in(*program).others
     # They may have had other values when it was filled.
     settings = {each for module in own_modules() for each in written & namespace_of(module).keys()}
@@ -96,13 +193,6 @@ def _has(file: str, name: str) -> bool:
     with suppress(OSError), open(file, "rb") as opened:  # noqa: PTH123
         return name.encode() in opened.read()
     return False
-
-
-def _changed_in_cache(module: str, name: str) -> Path | None:
-    """As by `settings().rate = 5`, where `functools.cache` keeps the settings."""
-    value = namespace_of(module).get(name)
-    is_filled = type(value) is CACHED and value.cache_info().currsize
-    return (f"{name}()",) if is_filled and uses_in(_script(), ()).is_changed(name, [name]) else None
 
 
 def _script() -> ast.Module:

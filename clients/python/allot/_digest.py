@@ -11,8 +11,9 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
-from allot._imported import namespace_of
-
+# A global's name, and then those of the fields and keys that lead to a part of it.
+FieldPath = tuple[str, ...]
+CACHED = type(functools.cache(id))
 _PLAIN = frozenset((dict, list, tuple, set, frozenset, str, bytes, int, float, complex, bool))
 _COLLECTIONS = list, tuple, set, frozenset, deque
 # The libraries' classes that only hold what the program puts into them.
@@ -21,6 +22,7 @@ _RECORDS = frozenset(("SimpleNamespace", "Namespace", "UserDict", "UserList", "R
 _MARSHAL_VERSION = 2
 _DEEPEST = 40
 _CONTENT = "[]"
+_MOST_SETTINGS = 100
 
 
 class Same:
@@ -52,6 +54,9 @@ class Digester:
         kind = type(value)
         if value is None or kind is bool:
             return value
+        if kind is dict and depth < 2 and _may_be_settings(value):
+            named = {f"[{key!r}]": self.of(each, depth + 1) for key, each in list(value.items())}
+            return {**named, _CONTENT: dict}
         if kind in _PLAIN:
             with suppress(ValueError):
                 return hash(marshal.dumps(value, _MARSHAL_VERSION))
@@ -62,8 +67,8 @@ class Digester:
         self._seen[id(value)] = value
         if kind is types.MethodType:
             return {"__self__": self.of(value.__self__, depth + 1), _CONTENT: Same(value.__func__)}
-        content = self._content(value, depth + 1)
-        fields = self._fields(value)
+        content = content_of(value, lambda each: self.of(each, depth + 1))
+        fields = fields_of(value, self._is_own)
         if fields is None:
             return Same(value) if content is None else content
         identity = Same(value if issubclass(kind, (type, types.FunctionType)) else kind)
@@ -75,60 +80,71 @@ class Digester:
         home = definition.__module__
         if type(home) is not str or (home == self._module and not depth):
             return False
-        return namespace_of(home).get(definition.__name__) is definition
-
-    def _content(self, value: Any, depth: int) -> object:
-        kind = type(value)
-        if issubclass(kind, dict):
-            return [(self.of(k, depth), self.of(v, depth)) for k, v in list(dict.items(value))]
-        if base := next((each for each in _COLLECTIONS if issubclass(kind, each)), None):
-            return [self.of(each, depth) for each in list(base.__iter__(value))]
-        if kind is functools.partial:
-            return [self.of(each, depth) for each in (value.func, value.args, value.keywords)]
-        if atom := next((each for each in (str, int, float) if issubclass(kind, each)), None):
-            return atom.__repr__(value)
-        if kind.__module__ == "random" or str(kind.__module__).startswith("numpy.random"):
-            # A generator's state travels with each call that uses it.
-            return kind
-        numpy = sys.modules.get("numpy")
-        if hasattr(numpy, "ndarray") and kind is numpy.ndarray:  # type: ignore[union-attr]
-            data = value if value.flags.c_contiguous and value.dtype.kind in "biufc" else None
-            return value.shape, zlib.crc32(value.tobytes() if data is None else data)
-        if kind is bytearray or kind.__module__ == "array":
-            return zlib.crc32(value)
-        return None
-
-    def _fields(self, value: Any) -> dict[str, Any] | None:
-        kind = type(value)
-        if issubclass(kind, type):
-            if not self._is_own(str(value.__module__)):
-                return None
-            # Python and its libraries keep their own notes under such names.
-            items = list(vars(value).items())
-            return {n: v for n, v in items if not (n[0] == n[-1] == "_" or n.startswith("_abc_"))}
-        if kind is types.FunctionType:
-            is_own = self._is_own(str(value.__module__))
-            return {n: v for n, v in vars(value).items() if n[0] != "_"} if is_own else None
-        bases = kind.__mro__
-        if not self._is_own(str(kind.__module__)) and not any(
-            b.__name__ in _RECORDS for b in bases
-        ):
-            return None
-        fields: dict[str, Any] = {}
         with suppress(AttributeError):
-            fields.update(object.__getattribute__(value, "__dict__"))
-        for name, member in (item for base in bases[:-1] for item in vars(base).items()):
-            if type(member) is functools.cached_property:
-                fields.pop(name, None)
-            elif type(member) is types.MemberDescriptorType:
-                with suppress(AttributeError):
-                    fields[name] = member.__get__(value)
-        return fields
+            # A plain lookup would make a lazy module load.
+            namespace = object.__getattribute__(sys.modules.get(home), "__dict__")
+            return home != "__main__" and namespace.get(definition.__name__) is definition
+        return False
 
 
-def differences(old: object, new: object, path: tuple[str, ...]) -> Iterator[tuple[str, ...]]:
+def _may_be_settings(table: dict[Any, Any]) -> bool:
+    """Those are named one by one, as an initializer must change each that the program has."""
+    return len(table) <= _MOST_SETTINGS and {str}.issuperset(map(type, table))
+
+
+def content_of(value: Any, of: Callable[[Any], object]) -> object:
+    kind = type(value)
+    if issubclass(kind, dict):
+        return [(of(k), of(v)) for k, v in list(dict.items(value))]
+    if base := next((each for each in _COLLECTIONS if issubclass(kind, each)), None):
+        return [of(each) for each in list(base.__iter__(value))]
+    if kind is functools.partial:
+        return [of(each) for each in (value.func, value.args, value.keywords)]
+    if atom := next((each for each in (str, int, float) if issubclass(kind, each)), None):
+        return atom.__repr__(value)
+    if kind.__module__ == "random" or str(kind.__module__).startswith("numpy.random"):
+        # A generator's state travels with each call that uses it.
+        return kind
+    numpy = sys.modules.get("numpy")
+    if hasattr(numpy, "ndarray") and kind is numpy.ndarray:  # type: ignore[union-attr]
+        data = value if value.flags.c_contiguous and value.dtype.kind in "biufc" else None
+        return value.shape, zlib.crc32(value.tobytes() if data is None else data)
+    if kind is bytearray or kind.__module__ == "array":
+        return zlib.crc32(value)
+    return None
+
+
+def fields_of(value: Any, is_own: Callable[[str], bool]) -> dict[str, Any] | None:
+    kind = type(value)
+    if issubclass(kind, type):
+        if not is_own(str(value.__module__)):
+            return None
+        # Python and its libraries keep their own notes under such names.
+        items = list(vars(value).items())
+        return {n: v for n, v in items if not (n[0] == n[-1] == "_" or n.startswith("_abc_"))}
+    if kind is types.FunctionType:
+        public = {n: v for n, v in vars(value).items() if n[0] != "_"}
+        return public if is_own(str(value.__module__)) else None
+    if kind is types.MethodType:
+        return {"__self__": value.__self__}
+    bases = kind.__mro__
+    if not is_own(str(kind.__module__)) and not any(b.__name__ in _RECORDS for b in bases):
+        return None
+    fields: dict[str, Any] = {}
+    with suppress(AttributeError):
+        fields.update(object.__getattribute__(value, "__dict__"))
+    for name, member in (item for base in bases[:-1] for item in vars(base).items()):
+        if type(member) is types.MemberDescriptorType:
+            with suppress(AttributeError):
+                fields[name] = member.__get__(value)
+    return fields
+
+
+def differences(old: object, new: object, path: FieldPath) -> Iterator[FieldPath]:
     """The names that lead to each part that differs."""
     if isinstance(old, dict) and isinstance(new, dict) and old[_CONTENT] == new[_CONTENT]:
+        if old[_CONTENT] is dict and old == new and list(old) != list(new):
+            yield path
         for name in old | new:
             yield from differences(old.get(name, ...), new.get(name, ...), (*path, name))
     elif old != new:

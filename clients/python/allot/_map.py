@@ -14,7 +14,7 @@ from typing import Any
 
 from allot._call_pickle import PickledCall, RowPickler
 from allot._caller import ChunkOutcome, Outcome, early_outcomes, unpicklable
-from allot._initializer import SetUp
+from allot._changed_modules import SetUp
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
 from allot.model import AllotError
@@ -64,7 +64,7 @@ class Map:
         fn: Callable[..., Any],
         rows: Iterable[tuple[Any, ...]],
         timeout: float | None,
-        set_up: SetUp | None,
+        set_up: SetUp,
     ) -> Iterator[Any]:
         deadline = None if timeout is None else time.monotonic() + timeout
         pickler = RowPickler(fn, set_up)

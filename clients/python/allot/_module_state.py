@@ -14,12 +14,10 @@ from importlib.machinery import ModuleSpec, SourceFileLoader
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
-from allot._digest import Digester, Same, differences
+from allot._digest import Digester, FieldPath, Same, differences
 from allot._imported import Home, namespace_of
 from allot._own_code import has_source, is_own, is_own_module, loaded_spec
 
-# A global's name, and then those of the fields that lead to a part of it.
-Path = tuple[str, ...]
 # Imports read a global that took longer again only if its outline has changed. Nested ones, which
 # are many, treat every global so.
 _COSTLY_S = 0.002
@@ -72,7 +70,7 @@ def imported(module: str) -> Imported:
     return known
 
 
-def changes(module: str, name: str) -> list[Path]:
+def changes(module: str, name: str) -> list[FieldPath]:
     """The parts of a global that are not as the imports left them."""
     before, now = imported(module).digests, globals_of(module)
     if name not in now:

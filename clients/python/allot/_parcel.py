@@ -18,6 +18,8 @@ _BLOCK_BYTES = 4 << 20
 # What goes by the file store has these names in a task's scratch folder.
 MODULES_FOLDER, CALL_FOLDER, OUTCOME_FILE = ".allot-modules", ".allot-call", ".allot-outcome"
 IN_STORE = b"&"
+# It ends a call's pickle if a comparison and its length follow that.
+COMPARED = b"!"
 
 
 class TooLargeError(Exception):

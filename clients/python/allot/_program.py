@@ -7,11 +7,13 @@ what only some calls need where it is used.
 """
 
 import ast
+import functools
 import inspect
 import re
 import zlib
+from types import ModuleType
 
-from allot import _arguments, _callee, _fork_server, _parcel, _pickler
+from allot import _arguments, _callee, _comparison, _digest, _fork_server, _parcel, _pickler
 
 BOOT = (
     "import pickle,sys,zlib;s,*a=pickle.load(sys.stdin.buffer);"
@@ -29,7 +31,7 @@ class _Stripper(ast.NodeTransformer):
         return ast.Pass() if isinstance(node.value, ast.Constant) else node
 
     def visit_AnnAssign(self, node: ast.AnnAssign) -> ast.AST:
-        return ast.Assign([node.target], node.value, lineno=0) if node.value else ast.Pass()
+        return ast.Assign([node.target], node.value, lineno=0) if node.value else node
 
     def visit_arg(self, node: ast.arg) -> ast.AST:
         return ast.arg(node.arg)
@@ -39,10 +41,24 @@ class _Stripper(ast.NodeTransformer):
         return self.generic_visit(node)
 
 
-_TEXT = "".join(map(inspect.getsource, (_parcel, _arguments, _pickler, _callee, _fork_server)))
-_STRIPPED = ast.unparse(_Stripper().visit(ast.parse(_TEXT)))
-_NARROW = re.sub(r"\n+( *)", lambda indent: "\n" + indent[1][::4], _STRIPPED)
 # The first group is a text, or all from a formatted one on, whose spaces matter.
 _SPACED = r"""(\bf['"].*|'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*")| ?([,:]|[-+*/|&=!<>]+) (?=\S)"""
-_TIGHT = re.sub(_SPACED, lambda part: part[1] or part[2], _NARROW)
-SOURCE = zlib.compress(_TIGHT.encode(), 9)
+
+
+def _stripped(*modules: ModuleType) -> str:
+    return ast.unparse(_Stripper().visit(ast.parse("".join(map(inspect.getsource, modules)))))
+
+
+def _packed(text: str) -> bytes:
+    narrow = re.sub(r"\n+( *)", lambda indent: "\n" + indent[1][::4], text)
+    return zlib.compress(re.sub(_SPACED, lambda part: part[1] or part[2], narrow).encode(), 9)
+
+
+_STRIPPED = _stripped(_parcel, _arguments, _pickler, _callee, _fork_server)
+SOURCE = _packed(_STRIPPED)
+
+
+@functools.cache
+def comparison() -> bytes:
+    """Only a call that needs it carries it."""
+    return _packed(_stripped(_digest, _comparison))

@@ -38,6 +38,7 @@ class Executor(futures.Executor):
     After a fork, the child's calls form a job of their own.
     The modules in `preload` are imported once for many calls, so they must bear a fork.
     Each process runs `initializer(*initargs)` before its calls. At most `max_workers` run at once.
+    A call is not refused for lacking what the program has changed in `fresh_modules`.
 
     A future raises what its call raised. For anything else it raises `AllotError`, whose code is
     "cannot_travel", "too_large", "task_failed", "output_lost" or one of the pool's.
@@ -54,9 +55,11 @@ class Executor(futures.Executor):
         max_workers: int | None = None,
         initializer: Callable[..., object] | None = None,
         initargs: Iterable[Any] = (),
+        fresh_modules: Sequence[str] = (),
     ) -> None:
         try:
             from allot._caller import Caller
+            from allot._changed_modules import SetUp
         except ModuleNotFoundError as error:
             raise ImportError("Executor needs cloudpickle: pip install cloudpickle") from error
         if tasks is None:
@@ -73,7 +76,8 @@ class Executor(futures.Executor):
             template = replace(template, max_running=max_workers)
         if initializer is not None and not callable(initializer):
             raise TypeError("initializer must be a callable")
-        set_up = None if initializer is None else (initializer, tuple(initargs))
+        fresh = (fresh_modules,) if isinstance(fresh_modules, str) else tuple(fresh_modules)
+        set_up = SetUp(None if initializer is None else (initializer, tuple(initargs)), fresh)
         folder = None if shared_folder is None else Path(shared_folder).resolve(strict=True)
         client = client or Client()
         stores = has_store(client, template.lane)

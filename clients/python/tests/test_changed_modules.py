@@ -7,17 +7,32 @@ import textwrap
 import unittest
 from pathlib import Path
 
+# A new interpreter stands for the peer. The verdict names what was refused, here or there.
 HEAD = """
-from allot import _call_pickle, _changed_modules
-def verdict(fn, *rows, initializer=None, initargs=()):
+import os, pickle, subprocess, sys
+from allot import _call_pickle, _changed_modules, _comparison, _program
+PEER = '''
+import pickle, sys, zlib
+source, items = pickle.load(sys.stdin.buffer)
+exec(zlib.decompress(source))
+failures = [pickle.loads(f[0]) for f, _ in _call_each([*map(memoryview, items)], None) if f]
+lacks = [f[1].split()[6] for f in failures if "would lack a change" in str(f[1])]
+print(lacks[0] if lacks else failures[0][0] if failures and failures[0][0] != "raised" else "sent")
+'''
+def verdict(fn, *rows, initializer=None, initargs=(), fresh=()):
+    set_up = _changed_modules.SetUp(initializer and (initializer, initargs), fresh)
     try:
-        set_up = initializer and (initializer, initargs)
-        _call_pickle.dumps((fn, (), {}), set_up)
-        for row in rows:
-            _call_pickle.RowPickler(fn, set_up).dump((row,))
-        print("sent")
+        calls = [_call_pickle.PickledCall(_call_pickle.dumps((fn, (), {}), set_up))]
+        calls = [*map(_call_pickle.RowPickler(fn, set_up).dump, zip(rows))] or calls
     except _changed_modules.ChangedModuleError as error:
-        print(str(error).split()[0])
+        return print(str(error).split()[0], flush=True)
+    if not any(call.head.expected for call in calls):
+        return print("sent", flush=True)
+    items = [item for call in calls for item in (b"".join(call.head.pieces), call.arguments)]
+    env = {"PYTHONPATH": sys.path[0], _comparison.KEY_VARIABLE: _changed_modules.HASH_KEY}
+    given = pickle.dumps((_program.SOURCE, items))
+    subprocess.run([sys.executable, "-c", PEER], input=given, env=env, check=True)
+    return calls
 """
 
 
@@ -178,7 +193,7 @@ class ChangedModulesTest(unittest.TestCase):
     def test_so_is_one_of_functools(self) -> None:
         module = "import functools\n@functools.cache\ndef settings(): return {}"
         script = "import m; m.settings()['rate'] = 5; verdict(m.settings)"
-        self.assert_verdicts("m.settings()", script, m=module)
+        self.assert_verdicts("m.settings", script, m=module)
 
     def test_a_notebooks_cells_are_its_script(self) -> None:
         module = "MEMO = {}\ndef square(n):\n if n not in MEMO: MEMO[n] = n * n"
@@ -230,7 +245,7 @@ class ChangedModulesTest(unittest.TestCase):
             train="import config\ndef run(): return config.RATE",
         )
 
-    def test_an_initializer_excuses_only_what_it_may_change(self) -> None:
+    def test_an_initializer_excuses_only_what_it_changes(self) -> None:
         module = """
             RATE, SIZES = 1, {}
             def load(rate):
@@ -241,17 +256,208 @@ class ChangedModulesTest(unittest.TestCase):
         script = """
             import m
             m.load(5)
-            for set_up in print, m.read, m.load, lambda: setattr(m, "RATE", 5):
+            for set_up in int, m.read, lambda: m.load(5), lambda: setattr(m, "RATE", 5):
                 verdict(m.read, initializer=set_up)
             verdict(m.read, initializer=setattr, initargs=[m, "RATE", 5])
             m.SIZES["a"] = 1
-            verdict(m.read, initializer=m.load)
+            verdict(m.read, initializer=m.load, initargs=[5])
             verdict(m.read, initializer=lambda: (m.load(5), m.SIZES.update(a=1)))
         """
-        self.assert_verdicts("m.RATE m.RATE sent sent sent m.SIZES sent", script, m=module)
+        self.assert_verdicts("m.RATE m.RATE sent sent sent m.SIZES['a'] sent", script, m=module)
 
     def test_a_name_that_a_module_loads_on_demand_is_no_change(self) -> None:
         module = "def __getattr__(name):\n if name != 'run': raise AttributeError\n"
         module += " import work; globals()[name] = work.run; return work.run"
         script = "import m; m.run(); verdict(lambda: m.run())"
         self.assert_verdicts("sent", script, m=module, work="def run(): pass")
+
+    def test_an_initializer_must_really_make_each_change(self) -> None:
+        module = """
+            import os
+            RATE, SIZES = 1, {"a": 0, "b": 0, "place": os.getpid()}
+            def load(rate):
+                global RATE
+                if rate: RATE = rate
+            def read(): return RATE, SIZES
+        """
+        script = """
+            import m
+            m.RATE = 5
+            verdict(m.read, initializer=m.load, initargs=[None])
+            verdict(m.read, initializer=id, initargs=[m])
+            verdict(m.read, initializer=m.load, initargs=[7])
+            m.RATE = m.SIZES["a"] = m.SIZES["b"] = 1
+            verdict(m.read, initializer=lambda: m.SIZES.update(a=1))
+            verdict(m.read, initializer=lambda: m.SIZES.update(a=1, b=1))
+        """
+        self.assert_verdicts("m.RATE m.RATE sent m.SIZES['b'] sent", script, m=module)
+
+    def test_an_initializer_must_really_make_each_import_and_in_its_turn(self) -> None:
+        script = """
+            import importlib, config, registry, plugin
+            def read(): return registry.TABLE
+            verdict(read, initializer=importlib.import_module, initargs=["json"])
+            verdict(read, initializer=importlib.import_module, initargs=["plugin"])
+            config.RATE = 5
+            import model
+            def set_up():
+                import config
+                config.RATE = 5
+            def late():
+                import model
+                return model.rate()
+            verdict(model.rate, initializer=set_up), verdict(late, initializer=set_up)
+        """
+        self.assert_verdicts(
+            "importing sent model sent",
+            script,
+            registry="TABLE = []",
+            plugin="import registry; registry.TABLE.append(1)",
+            config="RATE = 1",
+            model="from config import RATE\ndef rate(): return RATE",
+        )
+
+    def test_a_cache_is_refused_once_its_file_has_changed(self) -> None:
+        module = """
+            import functools, pathlib
+            FILE, ROWS, TABLE, MEMO = pathlib.Path(__file__).with_name("data"), None, {}, {}
+            def rows():
+                global ROWS
+                if ROWS is None: ROWS = FILE.read_text().split()
+            def table():
+                if not TABLE:
+                    for word in FILE.read_text().split(): TABLE[word] = len(word)
+            def memo(n=0):
+                if n not in MEMO: MEMO[n] = FILE.read_text()[n:]
+            @functools.cache
+            def cached(): return FILE.read_text()
+            @functools.lru_cache(maxsize=5)
+            def bounded(n=0, *, by=1): return FILE.read_text()
+            class Store:
+                @functools.cached_property
+                def text(self): return FILE.read_text()
+            STORE = Store()
+        """
+        script = """
+            import m
+            readers = m.rows, m.table, m.memo, m.cached, lambda: m.bounded(1, by=2)
+            readers += (lambda: m.STORE.text,)
+            m.FILE.write_text("a b")
+            m.memo(1), m.bounded(1)
+            for fn in readers: fn(), verdict(fn)
+            m.FILE.write_text("a")
+            for fn in readers: verdict(fn)
+            verdict(m.memo, 2, 3), verdict(m.memo, 2, 3, 1), verdict(m.rows, fresh=["m"])
+        """
+        refused = "m.ROWS m.TABLE m.MEMO m.cached m.bounded m.STORE.text"
+        self.assert_verdicts(f"{'sent ' * 6} {refused} sent m.MEMO sent", script, m=module)
+
+    def test_a_cache_is_refused_for_a_change_that_no_text_shows(self) -> None:
+        module = """
+            SETTINGS, MEMO = None, {}
+            def settings():
+                global SETTINGS
+                if SETTINGS is None: SETTINGS = {"rate": 1}
+                return SETTINGS
+            def square(n=2):
+                if n not in MEMO: MEMO[n] = n * n
+        """
+        script = """
+            import m
+            exec("m.settings()['size'] = m.MEMO[2] = 5 ")
+            verdict(m.settings), verdict(m.square)
+        """
+        self.assert_verdicts("m.SETTINGS m.MEMO", script, m=module)
+
+    def test_a_cache_that_a_call_reads_without_filling_it_is_refused(self) -> None:
+        module = """
+            RATE = None
+            def load():
+                global RATE
+                if RATE is None: RATE = 5
+            def careless(n):
+                if n: load()
+                return RATE
+            def careful(n):
+                if n:
+                    load()
+                    return RATE
+        """
+        script = "import m; m.load()\n"
+        script += "verdict(m.careless, 0), verdict(m.careless, 1), verdict(m.careful, 0)"
+        self.assert_verdicts("m.RATE sent sent", script, m=module)
+
+    def test_caches_that_each_side_has_filled_in_part_refuse_nothing(self) -> None:
+        module = """
+            import functools, sqlite3
+            SLOTS, PAIRS, ROW, WORDS, DB = {"a": None, "b": None}, {}, [-1] * 4, None, None
+            def slot_a():
+                if SLOTS["a"] is None: SLOTS["a"] = 1
+            def slot_b():
+                if SLOTS["b"] is None: SLOTS["b"] = 2
+            def pair(a, b):
+                if a not in PAIRS: PAIRS[a] = {}
+                if b not in PAIRS[a]: PAIRS[a][b] = a * b
+            def cell(n):
+                if ROW[n] < 0: ROW[n] = n
+            def words():
+                global WORDS, DB
+                if WORDS is None:
+                    WORDS, DB = {w: {*w} for w in {"ab", "cd", "ef"}}, sqlite3.connect(":memory:")
+            class Splitter:
+                def __init__(self): self.seen = {}
+                def split(self, word):
+                    if word not in self.seen: self.seen[word] = [*word]
+            @functools.cache
+            def splitter(): return Splitter()
+            def work(n):
+                (slot_a, slot_b)[n % 2](), pair(1, n), cell(n), words(), splitter().split(str(n))
+        """
+        self.assert_verdicts("sent", "import m; m.work(0); verdict(m.work, 1, 0, 3)", m=module)
+
+    @unittest.expectedFailure  # A library's objects have no content that two processes share.
+    def test_a_cache_is_refused_if_a_librarys_object_in_it_differs(self) -> None:
+        module = """
+            import functools, pathlib, string
+            FILE = pathlib.Path(__file__).with_name("data")
+            @functools.cache
+            def form(): return string.Template(FILE.read_text())
+        """
+        script = "import m; m.FILE.write_text('a'), m.form(), m.FILE.write_text('b')\n"
+        self.assert_verdicts("m.form", script + "verdict(m.form)", m=module)
+
+    @unittest.expectedFailure  # It looks like a lazy set-up, which must run again on a peer.
+    def test_a_cache_is_refused_if_a_value_tells_whether_it_was_empty(self) -> None:
+        module = """
+            BEGUN = False
+            def is_first():
+                global BEGUN
+                if BEGUN: return False
+                BEGUN = True
+                return True
+        """
+        self.assert_verdicts("m.BEGUN", "import m; m.is_first(); verdict(m.is_first)", m=module)
+
+    @unittest.expectedFailure  # Nothing tells a count that no value rests on from one that does.
+    def test_a_harmless_counter_refuses_nothing(self) -> None:
+        module = "CALLS = 0\ndef work():\n global CALLS; CALLS += 1"
+        self.assert_verdicts("sent", "import m; m.work(); verdict(m.work)", m=module)
+
+    def test_a_maps_rows_share_a_pickle_though_their_code_leads_to_a_cache(self) -> None:
+        module = """
+            import pathlib
+            FILE, TEXT = pathlib.Path(__file__).with_name("data"), None
+            class Row:
+                def run(self):
+                    global TEXT
+                    if TEXT is None: TEXT = FILE.read_text()
+        """
+        script = """
+            import m, operator
+            m.FILE.write_text("a"), m.Row().run()
+            calls = verdict(operator.methodcaller("run"), *(m.Row() for _ in range(9)))
+            print(len({id(call.head) for call in calls}), flush=True)
+            m.FILE.write_text("b")
+            verdict(operator.methodcaller("run"), m.Row())
+        """
+        self.assert_verdicts("sent 2 m.TEXT", script, m=module)

@@ -20,6 +20,26 @@ class InitializerTest(alike.ScriptTestCase):
         """
         self.assert_both_print("(5, 2, 1)", script)
 
+    def test_a_call_fails_if_its_peer_lacks_a_change_unless_the_module_is_fresh(self) -> None:
+        script = """
+            config = own_module("config", '''
+                import functools, os
+                RATE = 1
+                def rate(): return RATE
+                @functools.cache
+                def pid(): return os.getpid()
+                @functools.cache
+                def size(): return 2
+            ''')
+            config.RATE = 5
+            config.pid(), config.size()
+            with new_pool(initializer=int) as pool, new_pool(fresh_modules=["config"]) as fresh:
+                errors = [pool.submit(fn).exception() for fn in (config.rate, config.pid)]
+                print(pool.submit(config.size).result(), fresh.submit(config.rate).result())
+            print(*((e.code, "fresh_modules" in str(e)) for e in errors))
+        """
+        self.assert_prints("2 1\n('cannot_travel', True) ('cannot_travel', True)", script, "allot")
+
     def test_no_call_runs_after_it_has_raised(self) -> None:
         script = """
             with new_pool(initializer=lambda: 1 / 0) as pool:
