@@ -89,7 +89,8 @@ These held, and left no process on any member:
 - A gang does not outlive its peers' restarts, as no step does.
 - The judge has no ideal for gangs, so it measures their shares and does not judge them.
 - Only the first member can be entered, and shows its use.
-- Ranks can see and kill their member's `sleep`, so `srun pkill sleep` fails the task.
+- Ranks can see and kill what keeps their member's cell. It was a `sleep`, so `srun pkill sleep` failed the task. It is now a program of one system call, `allot-member`, unless the data folder is mounted `noexec`. A link to `sleep` would fail where that program goes by its own name.
+- A retry does not avoid the machines on which it failed. The claim remembers only its first, and the fault may be any member's. Avoiding them all must be a cost in `Gathering`, as the pool may have too few others, and the decider hears only of outright bans.
 - `sbatch -N2 -w one` is refused, where Slurm adds a second node.
 
 ## Sizes and zones

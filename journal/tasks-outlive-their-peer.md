@@ -138,7 +138,7 @@ Four checks were weaker than they looked.
 4. Parking frees a capped lane's permits, so in a roll its waiting tasks pass the kept ones, which then wait frozen for room.
 5. A crash in the second after a task has exited with 129, 137 or 143 runs it again, as that may have been its machine's end.
 6. Each recovery stacks a cell's covers once more. A container is untried.
-7. SIGTERM in the first second or two of a peer's start ends it as a crash does, so the tasks that it was to recover stay frozen until their vigil ends. No handler can cover the JVM's own start.
+7. SIGTERM while the JVM starts ends a peer as a crash does, so the tasks that it was to recover stay frozen until their vigil ends. No handler can cover that time. From `Node.run` on, the signal waits up to 10 s for the start, and then stops the peer in order.
 
 ## What a crash and a restart keep
 

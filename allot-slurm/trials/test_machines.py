@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+from unittest import expectedFailure
 
 from slurm_pool import SlurmTestCase
 
@@ -69,6 +70,16 @@ class Machines(SlurmTestCase):
         self.assertEqual(
             [each.read_text() for each in self.work.glob("got.*")], ["USR1\nTERM\n"] * 3
         )
+
+    def test_a_rank_finds_no_sleep_but_its_own(self) -> None:
+        """So `srun pkill sleep` spares what keeps a further machine's cell."""
+        code = "srun sh -c 'cat /proc/[0-9]*/comm 2>/dev/null; :' | grep -x 'sleep\\|allot-member'"
+        self.assertEqual(self.job("-N3", code), ["allot-member"] * 2)
+
+    @expectedFailure  # Ranks are always dealt out in blocks.
+    def test_ranks_are_dealt_out_in_turn_if_it_asks(self) -> None:
+        code = "srun -m cyclic sh -c 'echo $SLURM_PROCID $SLURM_NODEID' 2>/dev/null | sort"
+        self.assertEqual(self.job("-N2 -n4", code), ["0 0", "1 1", "2 0", "3 1"])
 
     def test_allot_submit_brings_its_own_srun(self) -> None:
         printed = self.ok(

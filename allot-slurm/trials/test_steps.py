@@ -2,6 +2,7 @@
 
 import re
 from collections import Counter
+from unittest import expectedFailure
 
 from slurm_pool import SlurmTestCase
 
@@ -178,6 +179,29 @@ class Steps(SlurmTestCase):
         self.assertEqual(sorted(self.job("", code).split()), ["1", "2", "3", "3", "4"])
         self.assertEqual(self.job("-e errors", "echo 1 >&2; echo 2 >/dev/stderr; echo 3"), "3\n")
         self.assertEqual(self.ok("cat errors"), "1\n2\n")
+
+    def test_nor_does_one_that_the_last_releases_sbatch_sent(self) -> None:
+        """These are the lines of its script that matter."""
+        (self.work / "sent").write_text(
+            "#!/bin/bash\nALLOT_SLURM_STEPS=$TMPDIR/.slurm SLURM_TMPDIR=$TMPDIR/tmp\n"
+            'command -p mkdir "$ALLOT_SLURM_STEPS" "$SLURM_TMPDIR" || exit\n'
+            "allot_script=job\nexec >>out 2>&1\n"
+            'exec /bin/sh "$allot_script" "$@"\n'
+        )
+        (self.work / "job").write_text("echo 1; echo 2 >/dev/stderr; echo 3")
+        options = "--lane batch --wait --cwd $PWD --env SLURM_JOB_PARTITION=all --script sent"
+        self.assertEqual(self.ok(f"allot submit {options} && cat out"), "1\n2\n3\n")
+
+    @expectedFailure  # No call of the pool names a step.
+    def test_one_step_can_be_cancelled(self) -> None:
+        job = self.ok("sbatch --parsable --wrap 'srun sh -c \"touch began; sleep 60\"'").strip()
+        self.addCleanup(self.ok, f"scancel {job}")
+        self.until((self.work / "began").exists)
+        self.ok(f"scancel {job}.0")
+
+    @expectedFailure  # Any command fails if it cannot print its answer.
+    def test_sbatch_succeeds_once_its_job_is_sent(self) -> None:
+        self.ok("sbatch --wrap true >&-")
 
     def test_a_scripts_last_lines_arrive_though_its_leftovers_are_killed(self) -> None:
         self.assertEqual(self.job("", "sleep 900 & seq 200000").count("\n"), 200000)

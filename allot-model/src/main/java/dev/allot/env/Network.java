@@ -37,6 +37,11 @@ public interface Network {
     return PacketLoss.Degree.NONE;
   }
 
+  /** Says who has lately answered with a release that this one cannot talk to, if anyone has. */
+  default @Nullable String otherRelease() {
+    return null;
+  }
+
   /** The protocol's side of the network. */
   interface Listener {
     /** From a peer that has shown the pool key. */

@@ -1,5 +1,7 @@
 package dev.allot.node;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Environment;
@@ -51,6 +53,9 @@ public final class Node implements AutoCloseable {
   /** It has stopped in order to be started again. */
   private static final int EXIT_RESTART = 76;
 
+  /** After SIGTERM. A worker's start can wait for its pool without end. */
+  private static final long START_AWAITED_S = 10;
+
   private static final LogWriter STANDARD_ERROR = new LogWriter(System.err::println);
 
   private final Log log;
@@ -70,15 +75,18 @@ public final class Node implements AutoCloseable {
     Consumer<Throwable> crash = failure -> crash(log, failure);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> crash.accept(failure));
     var closed = new CompletableFuture<Void>();
+    var started = new CompletableFuture<@Nullable Node>();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> onSignal(started, config, closed)));
     boolean restarting;
     try (var node = new Node(config, faults, log, crash)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> node.onSignal(config, closed)));
+      started.complete(node);
       node.departure.await();
       node.departure.requireWelcome();
       restarting = node.departure.restarting();
     } finally {
       STANDARD_ERROR.flush();
       closed.complete(null);
+      started.complete(null);
     }
     if (restarting) {
       Runtime.getRuntime().halt(EXIT_RESTART);
@@ -253,12 +261,15 @@ public final class Node implements AutoCloseable {
   }
 
   /** The JVM would exit with the signal's number, but a peer that left as asked has succeeded. */
-  private void onSignal(NodeConfig config, CompletableFuture<Void> closed) {
-    if (!closed.isDone()) {
-      expectEnd.run();
-      departure.within(config.grace());
+  private static void onSignal(
+      CompletableFuture<@Nullable Node> started, NodeConfig config, CompletableFuture<Void> closed) {
+    // Only a peer that has started can end the tasks that its predecessor left.
+    Node node = started.completeOnTimeout(null, START_AWAITED_S, TimeUnit.SECONDS).join();
+    if (node != null && !closed.isDone()) {
+      node.expectEnd.run();
+      node.departure.within(config.grace());
       closed.join();
-      Runtime.getRuntime().halt(departure.await() ? 0 : EXIT_NOT_DRAINED);
+      Runtime.getRuntime().halt(node.departure.await() ? 0 : EXIT_NOT_DRAINED);
     }
   }
 

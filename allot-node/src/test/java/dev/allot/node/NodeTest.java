@@ -1,5 +1,8 @@
 package dev.allot.node;
 
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Tag;
 import static dev.allot.node.TestLoop.eventually;
 import static dev.allot.node.TestLoop.freeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -180,6 +183,48 @@ class NodeTest {
     start(peers.get(1));
     start(peers.get(2));
     assertThat(untilServed(peers.get(2), "/v1/tasks/" + id, admin, "")).isEqualTo(finished);
+  }
+
+  @Test
+  @Tag("sweep")
+  void sigtermDuringItsStartStopsItInOrder() throws Exception {
+    Process peer =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Terminated.class.getName(),
+                folder.toString())
+            .redirectErrorStream(true)
+            .start();
+    String said = new String(peer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(peer.waitFor()).as(said).isZero();
+    assertThat(said).contains("stopped; exiting");
+  }
+
+  static final class Terminated {
+    private Terminated() {}
+
+    static void main(String[] arguments) throws IOException {
+      var test = new NodeTest();
+      test.folder = Path.of(arguments[0]);
+      var signalled = new CompletableFuture<Void>();
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> signalled.complete(null)));
+      Address listen = freeAddress();
+      Node.run(
+          test.config(listen, freeAddress(), List.of(listen)),
+          world -> {
+            var kill = new ProcessBuilder("sh", "-c", "kill " + ProcessHandle.current().pid());
+            try {
+              kill.start();
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            signalled.join();
+            return world;
+          });
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.allot.peer;
 
+import dev.allot.env.Network;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Pause;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** One life of a peer, from its request to join until it is removed. */
 final class Incarnation implements Membership.Listener, ShardLog.Listener {
   final Context context;
+  private final Network network;
   final Membership membership;
   final Replication replication;
   final OpenReplies replies = new OpenReplies();
@@ -75,6 +77,7 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     this.orphans = orphans;
     runner = world.runner();
     processLoop = world.loop();
+    network = world.network();
     scope = new Scope(world.loop());
     ScopedDisk disk =
         new ScopedDisk(world.store(), world.stateFile(), scope, new SyncTimer(scope, this::synced));
@@ -229,7 +232,20 @@ final class Incarnation implements Membership.Listener, ShardLog.Listener {
     return duties() != null && membership.inTouch() && replication.caughtUp() && couldSpareAVoter;
   }
 
+  /** To a peer that is no member, a pool that it cannot talk to looks like one that is lost. */
+  @Nullable String otherRelease() {
+    String words = duties == null ? network.otherRelease() : null;
+    return words == null
+        ? null
+        : "This peer has %s. The pool may be running there, so start this peer on that release, or stop the other."
+            .formatted(words);
+  }
+
   List<String> waitingFor() {
+    String otherRelease = otherRelease();
+    if (otherRelease != null) {
+      return List.of(otherRelease);
+    }
     List<String> sentences = new ArrayList<>(membership.waitingFor());
     sentences.addAll(replication.waitingFor());
     noteSpareVoter();

@@ -466,7 +466,10 @@ final class PeerApi implements PoolApi {
     Incarnation life = present.get();
     AuditStamp stamp = life.stamps.next(condition);
     Duties duties = life.duties();
-    if (shard == null) {
+    String otherRelease = life.otherRelease();
+    if (otherRelease != null) {
+      reply.fail(new ApiError(ApiError.Code.CONFLICT, otherRelease));
+    } else if (shard == null) {
       run(reply, once -> life.membership.forceRecovery(confirmed, stamp, once));
     } else if (duties != null
         && duties.router.view().poolConfig().awaitsBackup(shard)

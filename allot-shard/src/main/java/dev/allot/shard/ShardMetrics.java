@@ -1,5 +1,8 @@
 package dev.allot.shard;
 
+import static java.util.Objects.requireNonNull;
+import dev.allot.task.TaskRef;
+import java.util.HashMap;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
@@ -55,16 +58,22 @@ public final class ShardMetrics {
 
   /** Leaves out lanes that have no task here. */
   public List<LaneCount> countLanes() {
+    Map<Integer, Long> parkedSlots = new HashMap<>();
+    for (TaskRef task : state.parkedClaims) {
+      long slots = requireNonNull(state.claims.get(task)).slots();
+      parkedSlots.merge(state.queueOf(task).lanePart.lane(), slots, Long::sum);
+    }
     List<LaneCount> counts = new ArrayList<>();
     for (LanePart lanePart : state.laneParts.values()) {
       Meter meter = lanePart.meter();
-      if (lanePart.waitingTasks() + meter.claimedSlots() > 0) {
+      long parked = parkedSlots.getOrDefault(lanePart.lane(), 0L);
+      if (lanePart.waitingTasks() + meter.claimedSlots() + parked > 0) {
         counts.add(
             new LaneCount(
                 lanePart.lane(),
                 meter.servingSlots(),
                 lanePart.waitingTasks(),
-                meter.suspendedSlots()));
+                meter.suspendedSlots() + parked));
       }
     }
     return counts;

@@ -90,6 +90,11 @@ final class Endpoint implements Network {
   }
 
   @Override
+  public @Nullable String otherRelease() {
+    return fabric.otherRelease;
+  }
+
+  @Override
   public PacketLoss.Degree loss() {
     return loss.degree(world.nowMs());
   }

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The network between all machines: its delays and its faults. */
 public final class Fabric {
+  /** What every process says of a peer that it has turned away for its release. */
+  public @Nullable String otherRelease;
+
   private static final long MIN_ONE_WAY_MICROS = 100;
   private static final long MAX_ONE_WAY_MICROS = 250;
   private static final long MIN_HANDSHAKE_MICROS = 2000;

@@ -1,5 +1,7 @@
 package dev.allot.exec.cell;
 
+import dev.allot.exec.linux.Proxy;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -44,6 +46,9 @@ public final class Command {
 
   private static final int MAX_NAME_CHARS = 255;
 
+  /** What keeps a further member's cell. Ranks could take a plain sleep for one of their own. */
+  private static final String IDLER = "allot-member";
+
   private record Step(CallList.Call call, String purpose) {}
 
   /** A file that may be the program. */
@@ -56,6 +61,7 @@ public final class Command {
   private final String account;
   private final String folder;
   private final Charset charset;
+  private final boolean idles;
   private final List<String> words = new ArrayList<>();
   private final Map<String, String> environment = new TreeMap<>();
   private final List<Step> steps = new ArrayList<>();
@@ -72,6 +78,7 @@ public final class Command {
       throws CannotRun {
     this.launch = launch;
     charset = UTF_8;
+    idles = launch.idles();
     process = launch.process();
     this.user = user;
     this.files = files;
@@ -117,6 +124,7 @@ public final class Command {
   private Command(Command task, ExecRequest request, boolean asGiven) throws CannotRun {
     launch = task.launch;
     charset = asGiven ? ISO_8859_1 : UTF_8;
+    idles = false;
     process = task.process;
     user = task.user;
     files = task.files;
@@ -139,6 +147,19 @@ public final class Command {
    */
   public Command further(ExecRequest request, boolean asGiven) throws CannotRun {
     return new Command(this, request, asGiven);
+  }
+
+  /** Call it before the task has a process. */
+  public void addOwnProgram() throws IOException {
+    if (idles) {
+      files.addProgram(IDLER, Proxy.program(Command::waitForEver, ""), user.account());
+    }
+  }
+
+  private static void waitForEver(CallList list) {
+    CallList.Label again = new CallList.Label();
+    list.mark(again);
+    list.call(Syscall.PPOLL).then(again);
   }
 
   public Map<String, String> variables() {
@@ -233,6 +254,11 @@ public final class Command {
     List<String> variables = new ArrayList<>();
     environment.forEach((name, value) -> variables.add(name + "=" + value));
     int variablesAt = list.texts(variables, charset);
+    if (idles) {
+      // Where the cell's folder is mounted noexec, the task's sleep does instead.
+      int idler = list.path(files.inside().resolve(IDLER));
+      list.call(Syscall.EXECVE, idler, list.texts(List.of(IDLER)), variablesAt);
+    }
     int shellWords = list.texts(Stream.concat(BY_SHELL.stream(), words.stream()).toList(), charset);
     int arguments = shellWords + BY_SHELL.size() * Long.BYTES;
     int noHeader = list.words(-Linux.ENOEXEC);

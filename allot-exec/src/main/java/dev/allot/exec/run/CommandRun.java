@@ -1,5 +1,6 @@
 package dev.allot.exec.run;
 
+import dev.allot.slurm.submit.JobShell;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -572,7 +573,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       own.putAll(ofSteps);
       Command command = new Command(launch, tenant.user(), cell.files(), own, image);
       if (found == null) {
-        cell.files().prepare(tenant.user().account(), launch.process().script());
+        String script = launch.process().script();
+        cell.files()
+            .prepare(tenant.user().account(), script == null ? null : JobShell.withRelays(script));
+        command.addOwnProgram();
       }
       if (!fetchFiles(cell, tenant.user().account())) {
         return neverBegun();

@@ -41,7 +41,7 @@ final class Hello {
     }
     int version = in.getInt(in.readerIndex());
     if (version != Wire.VERSION) {
-      throw new ProtocolException(
+      throw new OtherReleaseException(
           "it speaks format version %d, and this peer speaks %d; run one release on both"
               .formatted(version, Wire.VERSION));
     }
@@ -55,10 +55,18 @@ final class Hello {
     int highest = in.readUnsignedShort();
     var release = new Release(in.readString(in.readUnsignedByte(), UTF_8), lowest, highest);
     if (!release.sharesALevelWith(Release.OWN)) {
-      throw new ProtocolException(
+      throw new OtherReleaseException(
           "it runs %s, and this peer runs %s; upgrade by one level at a time, and end each with `allot upgrade finish`"
               .formatted(release, Release.OWN));
     }
     return sender;
+  }
+
+  static final class OtherReleaseException extends ProtocolException {
+    private static final long serialVersionUID = 1;
+
+    OtherReleaseException(String message) {
+      super(message);
+    }
   }
 }

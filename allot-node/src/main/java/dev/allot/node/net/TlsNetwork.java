@@ -42,6 +42,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
   /** Heartbeats and votes are taken however many large frames are on their way. */
   private static final int SMALL_FRAME_BYTES = 64 << 10;
 
+  /** Such a peer is dialled again well within this. */
+  private static final long SIGHTING_LASTS_MS = 30_000;
+
+  private record Sighting(String words, long atMs) {}
+
   private final NettyLoop loop;
   private final Codec codec;
   private final Address self;
@@ -66,6 +71,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private @Nullable Listener listener;
   private volatile PeerId incarnation = PeerId.ANY;
   private long arrivingBytes;
+  private volatile @Nullable Sighting otherRelease;
 
   private volatile int connectionCount;
   private final AtomicLong sentBytes = new AtomicLong();
@@ -141,6 +147,12 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
     sentBytes.addAndGet(frame.length);
     link.send(frame);
+  }
+
+  @Override
+  public @Nullable String otherRelease() {
+    Sighting last = otherRelease;
+    return last == null || loop.nowMs() - last.atMs() > SIGHTING_LASTS_MS ? null : last.words();
   }
 
   @Override
@@ -316,6 +328,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private void explain(String remote, Throwable failure) {
     Throwable cause = Throwables.getRootCause(failure);
     String turnedAway = "turned away " + remote + ": ";
+    if (cause instanceof Hello.OtherReleaseException) {
+      otherRelease = new Sighting(turnedAway + cause.getMessage(), loop.nowMs());
+    }
     if (cause instanceof RefusedWorkerException) {
       log.sayRarely("worker", turnedAway + cause.getMessage());
     } else if (Sockets.isWrongKey(failure) && incarnation.joinedByToken()) {

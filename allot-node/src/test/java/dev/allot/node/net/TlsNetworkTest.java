@@ -364,6 +364,7 @@ class TlsNetworkTest {
         .isGreaterThanOrEqualTo(12);
     assertThat(next(a.test.logged))
         .contains("format version 99", "this peer speaks " + Wire.VERSION);
+    assertThat(a.network.otherRelease()).contains("format version 99");
   }
 
   @Test

@@ -272,6 +272,17 @@ class UpgradeStoriesTest {
   }
 
   @Test
+  void aPeerThatCannotTalkToItsPoolNeitherSuggestsNorMakesARecovery() {
+    stage.world.network().split(List.of(gateway.machine()));
+    restart(gateway, THIRD);
+    stage.world.network().otherRelease = "turned away 10.0.0.2: it runs allot 1.0";
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.waitingFor(gateway)).contains("allot 1.0").doesNotContain("recover");
+    assertThatThrownBy(this::recover).hasMessageContaining("allot 1.0");
+  }
+
+  @Test
   void aNewPoolTakesTheHighestLevelThatItsFoundersSpeak() {
     Stage fresh =
         new Stage(1, Map.of("a", lane(1)), host -> host.install(() -> SECOND), peers(3, 1));

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The bash code that runs around a user's program, for all that is known only on its peer. */
 public final class JobShell {
+  /** Later releases give this mkdir a -p. */
+  private static final String OLD_PROLOGUE =
+      "\ncommand -p mkdir \"$ALLOT_SLURM_STEPS\" \"$SLURM_TMPDIR\" || exit\n";
+
+  private static final String NAME_STREAM = "export %s=\"$(command -p readlink /proc/$$/fd/%d)\"\n";
+
   private JobShell() {}
 
   /** Sets the variables of the job. {@code elementId} is the code that numbers an element. */
@@ -93,6 +99,17 @@ public final class JobShell {
     return resource("runnable.sh")
         + "! allot_runnable || exec \"$allot_program\" %1$s %2$s\nexec %2$s\n"
             .formatted(SlurmCaller.RELAY_OPTION, command);
+  }
+
+  /** A script of 0.8.0's sbatch, with those pipes too. Any other is returned as it is. */
+  public static String withRelays(String script) throws IOException {
+    int lastLine = script.lastIndexOf("\nexec ") + 1;
+    return script.contains(OLD_PROLOGUE) && script.endsWith(" \"$allot_script\" \"$@\"\n")
+        ? script.substring(0, lastLine)
+            + NAME_STREAM.formatted(SlurmCaller.STDOUT_VARIABLE, 1)
+            + NAME_STREAM.formatted(SlurmCaller.STDERR_VARIABLE, 2)
+            + execBehindRelays(script.substring(lastLine + "exec ".length()).stripTrailing())
+        : script;
   }
 
   static void checkOpenMode(SlurmOptions options) {
