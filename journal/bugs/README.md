@@ -16,10 +16,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
 | N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes.](shares-missed-on-some-mixes.md) | `MissedSharesTest`, `LostSharesStoriesTest` |
 | N63 | [Brief tasks get none of a cap while a wide one waits for it.](backfill-starved-a-wide-task.md) | `ShortLaneStoriesTest` |
-| fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest` |
+| fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest`, `CrowdedPeersTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
-| | [A limited job passes items that are stored a minute late.](limited-job-passes-late-items.md) | `ItemOrderStoriesTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
 | | [Two jobs wait for each other if two shards go back to different moments.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
@@ -31,6 +30,18 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
+| | [A Python call can still miss a change in a cache, and a harmless counter is refused.](../comparing-on-the-peer.md#what-the-try-did-not-end) | `test_changed_modules.py` |
+| N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | `SecretsTest` |
+| N40 | [A peer that is cut off takes old tokens for a few calls,](revocation-confirmed-beside-a-silent-peer.md) and [refused calls leave no entry](calls-left-no-audit-entry.md). | `OversightStoriesTest` |
+| | Before an upgrade's finish [nothing is sealed](../sealing-jobs.md), and [nothing waits for `resume`](../waiting-for-resume.md). A forced shard's lost span has no start. | `SealStoriesTest`, `ResumeStoriesTest` |
+| N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | `BadBuildStoriesTest` |
+| | [Notices wait for an owner that has the program.](../notices.md) | `JobNoticeStoriesTest` |
+| | [A task shuns a mended peer.](a-task-shunned-a-sound-peer.md) | `FailingPeerStoriesTest` |
+| | [A second failure leaves history on two running disks.](../absent-peers.md) | `AbsentPeerTest` |
+| | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
+| | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
+| | `srun --distribution` is ignored, `scancel JOB.STEP` is refused, and `sbatch` fails if its output is closed. | `test_machines.py`, `test_steps.py` |
+| | A lane that waits for the file store is said to wait for its share. | `FileStoriesTest` |
 
 ## Open, with no test
 
@@ -39,19 +50,21 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
-| N40 | [A peer that is cut off takes old tokens for a few calls.](revocation-confirmed-beside-a-silent-peer.md) | No fix can lift it, and a revocation names such peers. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
-| | [A late cancel with no revision touches later tasks.](late-cancel-ended-a-rerun.md) | Nothing in such a call tells that it is late. |
-| N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | The manual states it. That entry says why whole stores are not. |
-| recheck-back-7, in part | [Wrong clocks lower a fencing token.](attempts-after-going-back.md) | If most are wrong, or one of two, nothing says which is right. |
-| steward-3 and steward-4, in part | [With no freezer, a starved parent sees a suspension.](parents-saw-a-suspension.md) | It needs starved cores. |
-| N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | The pool cannot tell those from tasks that fail by themselves. |
 | | [submitit can raise after a requeue.](leads-in-the-clients.md) | It gives no wrong value, and nobody has checked that it differs under Slurm. |
 | fair-5, in part | [A small lane among many teams was 15% over.](small-lanes-kept-their-first-grab.md) | It was seen in one seed, which the judge passes, and was not traced. |
 | N69, N86, N87 | On starved cores, [shares](shares-missed-on-some-mixes.md) and waits are off, and [checks of real peers fail](checks-starved-each-other.md). | They depend on the load of real cores. |
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
+| | A stolen worker can load the stable peers, draw its lane's tasks, and name any host or zone. Only 512 that are gone can be revoked. | The first three need bounds that no option states yet. The last needs a story of over 256 departures. |
+| | What a peer of 0.8.0 refuses or loses during a roll, and the limits of jobs that 0.6.0 stored | They need those releases' own programs. `blackbox/run upgrade --previous` runs one. |
+| | A slot idles after a command, a keyless job stays `incomplete`, a folder of backups only grows, and the page's filter searches a part. | They are on purpose. `MachineEndTest` requires the first. |
+| | Plain `snakemake --cluster` waits for a lost job, and Snakemake hears late of an array. | The wait is Snakemake's own. |
+| | Ranks under Landlock alone, `noexec` on every folder, and a container's unknown entry point | Each needs a host that is set up so. |
+| | SIGTERM while the JVM starts | None of our code runs yet. |
+| | A task that awaits `--health-check` is shown as suspended, `allot restart` misses a worker with a new token, and only a task's first machine can be seen. | They need real peers for several seconds each, and CI is over its time. |
+| | Missed targets of speed | They are measured by the benchmarks that the known issues name. |
 
 The leads of [the first testers](../testing-after-0.7.md), of [the next](../testing-after-0.7-again.md), of [the third](../testing-after-0.7-a-third-time.md) and of [the last](../testing-before-0.8.md) are not among these.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Shards remember in memory, for 60 s, which requests are incomplete. A resend is a new request, so nothing says that it completes the first. For the same reason a job starts up to 60 s late if its sender had to repeat a part.
 
-**Open.** The job's record knows which tasks it lacks. The issuer of permits should ask it, in place of counting arrivals, and grant nothing while the job has a gap. `ItemOrderStoriesTest.noItemPassesOneThatIsSentAgainMinutesLater` is expected to fail.
+**Mended since.** See [limited jobs in order](../limited-jobs-in-order.md), and `ItemOrderStoriesTest.noItemPassesOneThatIsSentAgainMinutesLater`.
 
 A rerun has a like limit, with no test. It sorts ten pages of results at a time, so one of over 10,000 tasks runs its newest 10,000 first.

@@ -159,8 +159,8 @@ class Comparison:
         """An initializer or a call may import a module itself, and change it at once."""
         if name not in self._modules:
             return None
-        self._modules.remove(name)
-        finders = (each for each in sys.meta_path if hasattr(each, "find_spec"))
+        later = sys.meta_path[sys.meta_path.index(self) + 1 :]
+        finders = (each for each in later if hasattr(each, "find_spec"))
         spec: Any = next(filter(None, (f.find_spec(name, path, target) for f in finders)), None)
 
         def run(module: object) -> None:
@@ -173,6 +173,7 @@ class Comparison:
         return spec
 
     def _note(self, module: str) -> None:
+        self._modules.discard(module)
         self._imported |= {at: self._parts(at, {}) for at in self._caches if at[0] == module}
         self._digests |= {at: self._digest(*at) for at in self._digested() if at[0] == module}
 

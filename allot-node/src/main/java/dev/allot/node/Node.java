@@ -1,7 +1,5 @@
 package dev.allot.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.env.Environment;
@@ -36,8 +34,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One peer as a process: the protocol, with real sockets, disk and task processes around it. */
 public final class Node implements AutoCloseable {
@@ -262,7 +262,9 @@ public final class Node implements AutoCloseable {
 
   /** The JVM would exit with the signal's number, but a peer that left as asked has succeeded. */
   private static void onSignal(
-      CompletableFuture<@Nullable Node> started, NodeConfig config, CompletableFuture<Void> closed) {
+      CompletableFuture<@Nullable Node> started,
+      NodeConfig config,
+      CompletableFuture<Void> closed) {
     // Only a peer that has started can end the tasks that its predecessor left.
     Node node = started.completeOnTimeout(null, START_AWAITED_S, TimeUnit.SECONDS).join();
     if (node != null && !closed.isDone()) {

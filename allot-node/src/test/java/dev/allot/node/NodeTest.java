@@ -1,8 +1,5 @@
 package dev.allot.node;
 
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Tag;
 import static dev.allot.node.TestLoop.eventually;
 import static dev.allot.node.TestLoop.freeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,12 +17,14 @@ import dev.allot.exec.image.PeerImages;
 import dev.allot.log.Log;
 import dev.allot.node.disk.DataFolder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,6 +40,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

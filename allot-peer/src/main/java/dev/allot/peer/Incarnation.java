@@ -1,6 +1,5 @@
 package dev.allot.peer;
 
-import dev.allot.env.Network;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Pause;
@@ -11,6 +10,7 @@ import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
 import dev.allot.env.Environment;
 import dev.allot.env.Loop;
+import dev.allot.env.Network;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer that is away keeps its copies, and is patched when it returns. */
 class AbsentPeerTest implements Observer {
@@ -144,6 +145,20 @@ class AbsentPeerTest implements Observer {
     }
 
     rig.awaitHealthy(1000);
+  }
+
+  @Test
+  @ExpectedToFail("a stand-in copies history only after the grace period or that failure")
+  void aSecondFailureLeavesHistoryOnThreeRunningDisks() {
+    ReplicationRig rig = poolWithHistory(6, 0, 1);
+    List<Machine> first = rig.machinesOf(0);
+    rig.kill(first.get(3));
+    rig.loadForMs(200);
+    rig.world().runForMs(60_000);
+
+    rig.kill(first.get(0));
+
+    assertThat(holdersOfHistory(rig)).isGreaterThanOrEqualTo(3);
   }
 
   @Test

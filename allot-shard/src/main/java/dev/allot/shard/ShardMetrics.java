@@ -1,8 +1,7 @@
 package dev.allot.shard;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.task.TaskRef;
-import java.util.HashMap;
+
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.ledger.Account;
@@ -22,8 +21,10 @@ import dev.allot.shard.usage.LaneCount;
 import dev.allot.shard.usage.LaneDemand;
 import dev.allot.shard.usage.LaneWaits;
 import dev.allot.task.Shape;
+import dev.allot.task.TaskRef;
 import dev.allot.view.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.allot.exec.cell;
 
-import dev.allot.exec.linux.Proxy;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,12 +14,14 @@ import dev.allot.exec.image.UnpackedImage;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
+import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
 import dev.allot.exec.mount.CellFiles;
 import dev.allot.exec.mount.Script;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.spec.ProcessSpec;
 import dev.allot.task.LaunchLimits;
+import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package dev.allot.exec.run;
 
-import dev.allot.slurm.submit.JobShell;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -48,6 +47,7 @@ import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
 import dev.allot.exec.step.FarRanks;
 import dev.allot.exec.step.JobSteps;
+import dev.allot.slurm.submit.JobShell;
 import dev.allot.spec.ProcessSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A runner in a JVM of its own dies at a chosen moment, and this one takes over its task. */
 @Tag("sweep")
@@ -161,6 +162,19 @@ class KeptRunTest extends RunnerCase {
 
     assertThat(peer.runner.recover()).isEmpty();
     await(() -> sleepers(seconds).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail("its ranks' output passes through the peer's memory")
+  void aJobThatWasInAStepIsKept() throws Exception {
+    crash(
+        Kind.IN_STEP,
+        LONG_MS,
+        "until [ -e held ]; do sleep 0.01; done; " + SRUN + "sh -c ': >ready; exec sleep 60'");
+    peer = new TestRunner(folder.resolve("pool/peer"), Isolation.NAMESPACES);
+    peer.runner.keepRuns();
+
+    assertThat(peer.runner.recover()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecretsTest {
   private static final Map<String, String> ENV =
@@ -28,6 +29,14 @@ class SecretsTest {
     assertThat(shown.env().toString()).doesNotContain("hunter");
     assertThat(shown.env()).containsEntry("SEED", "7").containsEntry("PWD", "/a");
     assertThat(shown).isEqualTo(shown("1-0-0"));
+  }
+
+  @Test
+  @ExpectedToFail("N32: a secret is known only by its name, or as the password in a URL")
+  void soIsOneWithAnInnocentName() {
+    TaskRequest.Builder task = TaskRequest.builder("a").env(Map.of("WORD", "hunter2"));
+
+    assertThat(shown("1-0-0", task).env().toString()).doesNotContain("hunter");
   }
 
   @Test

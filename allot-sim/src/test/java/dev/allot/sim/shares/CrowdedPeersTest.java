@@ -3,15 +3,21 @@ package dev.allot.sim.shares;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import dev.allot.sim.Simulation;
 import dev.allot.workload.format.WorkloadFile;
 import dev.allot.workload.report.Report;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small pools on which every peer has more tasks than slots. */
 class CrowdedPeersTest {
+  private static final Supplier<Report> HEAD_START =
+      Suppliers.memoize(CrowdedPeersTest::runWithAHeadStart);
+
   /** This is seed 1 of the black box's {@code drawn-mix}. */
   @Test
   void tasksThatDeclareAWholePeersMemoryAndUseLittleGetTheirShare() {
@@ -61,13 +67,28 @@ class CrowdedPeersTest {
   @Test
   @Tag("sweep")
   void aTeamThatHadThePoolToItselfForAMomentFinishesMostOfItsShare() {
+    Report report = HEAD_START.get();
+
+    assertWithin(0.05, report);
+    assertThat(report.lanes())
+        .allSatisfy(lane -> assertThat(lane.errorAtFinish()).as(lane.lane()).isGreaterThan(-0.25));
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("it starts far more tasks than its share will finish, and they are all slowed")
+  void itFinishesAllOfItsShare() {
+    assertThat(HEAD_START.get().lanes())
+        .allSatisfy(lane -> assertThat(lane.errorAtFinish()).as(lane.lane()).isGreaterThan(-0.05));
+  }
+
+  private static Report runWithAHeadStart() {
     String others =
         """
         {"lane": "t%d", "arrival": {"outstanding": 40}, "duration_ms": {"log_uniform": [5000, 60000]}, "from_s": 2}\
         """;
-    Report report =
-        run(
-            """
+    return run(
+        """
             {"seed": 1, "run_s": 605, "warmup_s": 5,
              "pool": [{"peers": 12, "slots": 8}],
              "lanes": {"first": 1, "t0": 9, "t1": 9, "t2": 9},
@@ -75,12 +96,7 @@ class CrowdedPeersTest {
                {"lane": "first", "arrival": {"outstanding": 150}, "duration_ms": {"log_uniform": [30000, 120000]}},
                %s]}
             """
-                .formatted(
-                    IntStream.range(0, 3).mapToObj(others::formatted).collect(joining(","))));
-
-    assertWithin(0.05, report);
-    assertThat(report.lanes())
-        .allSatisfy(lane -> assertThat(lane.errorAtFinish()).as(lane.lane()).isGreaterThan(-0.25));
+            .formatted(IntStream.range(0, 3).mapToObj(others::formatted).collect(joining(","))));
   }
 
   private static Report run(String workload) {

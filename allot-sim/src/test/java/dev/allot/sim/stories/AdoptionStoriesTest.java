@@ -8,10 +8,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.PoolStatus.Lane;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Release;
@@ -26,6 +28,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker falls silent under a task that has run for 100 s of 200. */
 class AdoptionStoriesTest {
@@ -318,6 +321,43 @@ class AdoptionStoriesTest {
     voters.forEach(host -> host.machine().disk().setFull(false));
     stage.world.runForMs(200_000);
     assertThat(resultOf(stage.task(id)).chargedMs()).isEqualTo(200_000);
+  }
+
+  @Test
+  void theStatusCountsItAsSuspended() {
+    start(LONG);
+    cut();
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.call(PoolApi::status).lanes()).map(Lane::suspended).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a parked claim has no worker to pass the request to",
+      withExceptions = ApiException.class)
+  void itCanBeRequeuedWhileItWaits() {
+    String id = start(LONG.toBuilder().requeueable(true).build());
+    cut();
+    stage.world.runForMs(30_000);
+
+    stage.<Task>call((api, reply) -> api.requeue(id, 1, reply));
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+  }
+
+  @Test
+  @ExpectedToFail("parking frees its lane's permits, which waiting tasks then take")
+  void itGoesOnAheadOfTheWaitingTasksOfItsCappedLane() {
+    stage = stageOf(new Lanes.Node(1.0, 1, null, null, null, null), _ -> {});
+    start(LONG);
+    stage.submit(1, sleep("a", 600_000));
+    Fabric.Split split = cut();
+    stage.world.runForMs(30_000);
+    split.heal();
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.running()).map(TaskRequest::needs).containsExactly(List.of("far"));
   }
 
   private String start(TaskRequest task) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cases in which a roll could mistake a bad build for a good one, or a good one for bad. */
 @Tag("sweep")
@@ -31,6 +32,16 @@ class BadBuildStoriesTest {
 
     assertThat(reached).hasSizeLessThan(workers.size());
     assertThat(stage.waitingFor(stage.pool.host(0))).contains("starts no command");
+  }
+
+  @Test
+  @ExpectedToFail("N48: such a command looks like one that fails by itself")
+  void norDoesOneWhoseCommandsStartAndThenFail() {
+    stage.submit(2_000, TaskRequest.builder("a").command(List.of("sleep", "2")).build());
+
+    roll(host -> host.machine().commands().setFailing(true));
+
+    assertThat(reached).hasSizeLessThan(workers.size());
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One machine of five on which commands fail at once, as with a missing mount. */
 class FailingPeerStoriesTest {
@@ -119,6 +120,20 @@ class FailingPeerStoriesTest {
     small.pool.host(2).machine().commands().setFailing(false);
 
     small.world.runForMs(40_000);
+
+    assertThat(small.states(ids)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  @ExpectedToFail("it cannot know that the peer is mended, and waits 10 s for another")
+  void aRetryGoesAtOnceToAMendedPeerThatHasTheOnlyRoom() {
+    Stage small = new Stage(1, Map.of("a", lane(1)), peers(3, 8));
+    small.pool.host(2).machine().commands().setFailing(true);
+    List<String> ids = small.submit(3, command(1, "sleep", "3600").toBuilder().slots(8).build());
+    small.world.runForMs(2_000);
+    small.pool.host(2).machine().commands().setFailing(false);
+
+    small.world.runForMs(3_000);
 
     assertThat(small.states(ids)).containsOnly(Task.State.RUNNING);
   }

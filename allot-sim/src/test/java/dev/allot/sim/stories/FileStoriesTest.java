@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Explanation;
 import dev.allot.api.JobInput;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.gateway.PoolApi;
 import dev.allot.spec.ImagePin;
 import dev.allot.task.Outcome;
 import dev.allot.testkit.Commands;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -64,6 +67,16 @@ class FileStoriesTest {
 
     assertThat(stage.states(next)).containsOnly(Task.State.SUCCEEDED);
     assertThat(stage.states(ended)).containsOnly(Task.State.RUNNING);
+  }
+
+  @Test
+  @ExpectedToFail("the status does not know why a task is suspended")
+  void itsLaneIsNotSaidToWaitForItsShare() {
+    onEachHost(host -> host.storeHangs = true);
+    stage.submit(2, collecting().build());
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.call(PoolApi::status).lanes()).noneMatch(PoolStatus.Lane::waitsForItsShare);
   }
 
   @Test

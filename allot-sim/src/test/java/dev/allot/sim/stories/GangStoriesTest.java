@@ -11,6 +11,8 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Result;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Crew;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One task on several machines. Three stable peers without slots serve three zones of workers. */
 class GangStoriesTest {
@@ -345,6 +348,65 @@ class GangStoriesTest {
     assertThat(stage.slotsUsed(3_000_000, "b")).isGreaterThan(0.95 * 16);
     assertThat(stage.slotsUsed(3_000_000, "c")).isGreaterThan(0.95 * 16);
     assertThat(stage.slotsUsed(3_000_000, "a")).isGreaterThan(0.75 * 16);
+  }
+
+  @Test
+  @ExpectedToFail("it is never parked, so its escrow must be back within a minute")
+  void itOutlastsASilenceOfAMinuteAndAHalfAsASingleTaskDoes() {
+    String id = submit(gang("a", 3, 200_000).atMostOnce(true));
+    stage.world.runForMs(150_000);
+    Fabric.Split split = stage.world.network().split(List.of(member(id, 1).machine()));
+    stage.world.runForMs(90_000);
+    split.heal();
+    stage.world.runForMs(100_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("its steps cannot outlive their peer, so it is never kept")
+  void aRestartOfOneOfItsPeersDoesNotWaitForIt() {
+    stage.world.machines().forEach(machine -> machine.commands().keepsRuns = true);
+    String id = submit(TaskRequest.builder("a").command(List.of("sleep", "600")).machines(3));
+    stage.world.runForMs(100_000);
+    SimulatedHost host = stage.pool.host(member(id, 1).machine().index());
+    host.setServiceManager(() -> {});
+
+    stage.<Stops>call(
+        (api, reply) ->
+            api.planStops(StopRequest.Action.RESTART, StopRequest.of(host.name()), reply));
+    stage.world.runForMs(60_000);
+
+    assertThat(host.machine().running()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("nothing tells which of its machines was at fault")
+  void itsRetriesFindTheMachinesOnWhichItWorks() {
+    stage = new Stage(1, Map.of("a", lane(1)), peers(3, 0), peers(2, 4), peers(2, 4, "scarce"));
+    stage.pool.hosts().subList(3, 5).forEach(host -> host.machine().commands().setFailing(true));
+    stage.submit(2, sleep("a", 600_000, 0, 3, "scarce"));
+    stage.world.runForMs(1_000);
+
+    String id =
+        submit(TaskRequest.builder("a").command(List.of("sleep", "1")).machines(2).retries(5));
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("after a minute, no task passes its reservation")
+  void aLaneWithinItsShareStartsWhileThePoolIsGathered() {
+    stage.submit(1, sleep("c", 3_600_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(1_000);
+    submit(gang("a", 12, 1_000).exclusive(true));
+    stage.world.runForMs(120_000);
+
+    List<String> ids = stage.submit(4, sleep("b", 1_000));
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
   private static TaskRequest.Builder gang(String lane, int machines, long sleepMs) {

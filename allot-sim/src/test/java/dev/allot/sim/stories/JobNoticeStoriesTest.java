@@ -13,6 +13,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Loop;
 import dev.allot.env.Notifier;
+import dev.allot.sim.pool.SimulatedHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs that ask for word of their start or their end. */
 class JobNoticeStoriesTest {
@@ -129,6 +131,29 @@ class JobNoticeStoriesTest {
     stage.world.runForMs(150_000);
 
     assertThat(taken).map(Notifier.JobNotice::job).hasSameElementsAs(jobs).hasSizeLessThan(130);
+  }
+
+  @Test
+  @ExpectedToFail("only the owner of a job's home sends its notices")
+  void aPeerThatHasTheProgramSendsTheNoticesOfAnOwnerThatLacksIt() {
+    Stage mixed =
+        new Stage(
+            1,
+            Map.of("a", Stage.lane(1)),
+            host -> host.machine().notifyBy(this::program),
+            Stage.peers(5, 1));
+    mixed.submit(1, sleep("j", 1).hold(true).notifyTo("ann").build());
+    for (SimulatedHost host : mixed.replicas(0)) {
+      host.machine().crash();
+      host.machine().notifyBy(_ -> null);
+      mixed.pool.start(host);
+      mixed.world.runForMs(20_000);
+    }
+
+    cancel(mixed, "j");
+    mixed.world.runForMs(60_000);
+
+    assertThat(taken).hasSize(1);
   }
 
   @Test

@@ -5,17 +5,24 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.AuditPage;
 import dev.allot.api.AuditQuery;
 import dev.allot.api.Job;
+import dev.allot.api.PoolStatus;
+import dev.allot.api.Reply;
+import dev.allot.api.Revocation;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
 import dev.allot.shard.audit.AuditFilter;
+import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,6 +73,41 @@ class OversightStoriesTest {
 
     Stage.assertFails(
         () -> stage.<Job>as("bob", (api, reply) -> api.job(id, reply)), ApiError.Code.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail("an entry is written with its change, and a refused call has none")
+  void aRefusedCallIsEntered() {
+    String id = runningTask();
+    stage.addToken(new Token("bob", "b", null));
+    Throwable refusal =
+        catchThrowable(() -> stage.<Task>as("bob", (api, reply) -> api.cancel(id, reply)));
+    stage.world.runForMs(5_000);
+
+    var all = new AuditFilter(AuditQuery.ALL, 0, Long.MAX_VALUE, false);
+    assertThat(stage.<AuditPage>call((api, reply) -> api.audit(all, null, reply)).entries())
+        .as("after %s", refusal)
+        .map(AuditPage.Entry::action)
+        .contains("task.cancel");
+  }
+
+  @Test
+  @ExpectedToFail("N40: it cannot hear of the revocation, and its status is needed most just then")
+  void aPeerThatIsCutOffRefusesARevokedToken() {
+    stage.addToken(new Token("bob", "b", null));
+    SimulatedHost behind = stage.pool.hosts().getLast();
+    stage.world.runForMs(1_000);
+    stage.world.network().split(List.of(behind.machine()));
+    stage.<Revocation>call((api, reply) -> api.revokeToken("bob", reply));
+    stage.world.runForMs(60_000);
+
+    assertThatThrownBy(
+            () ->
+                stage.<PoolStatus>call(
+                    behind,
+                    (api, reply) ->
+                        api.forTeam("bob", Reply.of(team -> team.status(reply), reply::fail))))
+        .isInstanceOf(ApiException.class);
   }
 
   private String runningTask() {

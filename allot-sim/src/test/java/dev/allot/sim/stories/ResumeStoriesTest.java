@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pool that has gone back in time starts nothing until its operator has seen that. */
 class ResumeStoriesTest {
@@ -160,6 +161,23 @@ class ResumeStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("a peer of level 6 would ignore the pause")
+  void evenThatOneSaysWhatItForgot() {
+    Stage stage = earlierPool();
+    Disasters.tearAllLogs(stage);
+    forceShard(stage, 0);
+
+    assertThat(pause(stage).setbacks()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("no surviving disk knows when the shard's last lost write was made")
+  void aForcedShardSaysWhenItsLostSpanBegan() {
+    assertThat(pause(goBack(Setback.Cause.RECOVER_SHARD)).setbacks())
+        .allMatch(setback -> setback.sinceMs() != null);
   }
 
   @Test
