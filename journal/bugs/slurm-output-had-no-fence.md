@@ -14,6 +14,6 @@
 
 **An attempt that appends.** Under `allot submit --append`, one that began after a later attempt still ran, and wrote. An attempt now leaves an empty hidden mark for each earlier one, which stops that at its start. `StaleAttemptTest.itAppendsNothing` was an expected failure. The cost is one empty file for each retry.
 
-**Still open.** No machine can close another's descriptor, so moving the file is the only fence against an attempt that already runs. A file that is shared or appended to must keep its place, or its other writers would lose their later lines. `StaleAttemptTest.oneThatRunsAlreadyAppendsNoMore` is expected to fail. Such files of Slurm jobs have no mark either, as the marks' names would repeat for each step.
+**Still open.** No machine can close another's descriptor, so moving the file is the only fence against an attempt that already runs. A file that is shared or appended to must keep its place, or its other writers would lose their later lines. `StaleAttemptTest.anEarlierAttemptThatRunsAlreadyAppendsNoMore` is expected to fail. Such files of Slurm jobs have no mark either, as the marks' names would repeat for each step.
 
-**Closed by the [lease](../task-lease.md).** An attempt that already runs is frozen before the next can start. `StaleAttemptTest.oneThatRunsAlreadyAppendsNoMore` is now an ordinary test.
+**Closed by the [lease](../task-lease.md).** An attempt that already runs is frozen before the next can start. `StaleAttemptTest.anEarlierAttemptThatRunsAlreadyAppendsNoMore` is now an ordinary test.

@@ -101,7 +101,7 @@ class PeerRoomTest {
   }
 
   @Test
-  void itKeepsNoMoreThanASureTaskHasAskedFor() {
+  void aPeerKeepsNoMoreHeadroomThanASureTaskHasAskedFor() {
     keepHeadroomAfterASureTaskOf(100);
     fill(600);
 
@@ -109,7 +109,7 @@ class PeerRoomTest {
   }
 
   @Test
-  void itKeepsNoneTenMinutesAfterThat() {
+  void aPeerKeepsNoHeadroomTenMinutesAfterASureTaskAsked() {
     keepHeadroomAfterASureTaskOf(1_000);
     loop.runForMs(600_000);
     fill(600);

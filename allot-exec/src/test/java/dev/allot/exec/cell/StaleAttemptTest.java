@@ -40,7 +40,7 @@ class StaleAttemptTest extends RunnerCase {
   }
 
   @Test
-  void oneThatRunsAlreadyAppendsNoMore() throws Exception {
+  void anEarlierAttemptThatRunsAlreadyAppendsNoMore() throws Exception {
     assumeCgroup(Cgroup.UNIFIED);
     String script =
         "if [ $ALLOT_ATTEMPT = 1 ]; then touch began; until [ -s out ]; do sleep 0.01; done; fi; echo $ALLOT_ATTEMPT";

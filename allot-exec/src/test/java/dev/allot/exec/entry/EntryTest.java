@@ -26,7 +26,7 @@ class EntryTest {
   @Nested
   class InNamespaces extends Cases {
     @Test
-    void itSeesAndSignalsTheTasksProcessesAndNoOthers() throws InterruptedException {
+    void aVisitorSeesAndSignalsTheTasksProcessesAndNoOthers() throws InterruptedException {
       TestRunner.Started other = peer.start(shell("b", "sleep $1", seconds));
       TestRunner.Started task = begin(shell("a", ": >begun; exec tail -f /dev/null"));
       await(() -> sleepers(seconds).size() == 1);
@@ -81,7 +81,7 @@ class EntryTest {
     }
 
     @Test
-    void itHasWhatTheTasksOwnCommandHas() {
+    void aVisitorHasWhatTheTasksOwnCommandHas() {
       String facts =
           "id; pwd; umask; nice; ulimit -n; env | sort; cat /proc/self/cgroup /proc/self/oom_score_adj;"
               + " grep -E '^(Cap[IPEA]|NoNewPrivs|Seccomp|Sig[BI])' /proc/self/status;"
@@ -97,14 +97,14 @@ class EntryTest {
     }
 
     @Test
-    void itCannotReadThePeersSecrets() {
+    void aVisitorCannotReadThePeersSecrets() {
       End end = Visitor.sh(peer, begin(), "cat $1", peer.key.toString()).end.join();
       assertThat(end.code()).isEqualTo(1);
       assertThat(end.out()).isEmpty();
     }
 
     @Test
-    void itsStreamsAndCodeAreItsOwn() throws InterruptedException {
+    void aVisitorsStreamsAndCodeAreItsOwn() throws InterruptedException {
       TestRunner.Started task = begin();
       Visitor visitor = sh(task, "cat /dev/stdin; echo oops >/dev/stderr; exit 7");
       visitor.type("hello");
@@ -178,7 +178,7 @@ class EntryTest {
     }
 
     @Test
-    void itDiesWithThePeer() throws InterruptedException {
+    void aVisitorDiesWithThePeer() throws InterruptedException {
       Visitor visitor = sh(begin(), STUBBORN + "wait");
       await(() -> sleepers(seconds).size() == 2);
       peer.close();
@@ -226,7 +226,7 @@ class EntryTest {
     }
 
     @Test
-    void itIsSuspendedWithItsTask() throws InterruptedException {
+    void aVisitorIsSuspendedWithItsTask() throws InterruptedException {
       TestRunner.Started task = begin();
       Visitor visitor = sh(task, "while :; do echo; sleep 0.01; done");
       visitor.awaitOutput("\n");
@@ -242,14 +242,14 @@ class EntryTest {
     }
 
     @Test
-    void itsMemoryCountsTowardTheTasksLimit() {
+    void aVisitorsMemoryCountsTowardTheTasksLimit() {
       TestRunner.Started task = begin(shell("a", UNTIL_TOLD).toBuilder().memoryMb(32).build());
       var _ = sh(task, "head -c 200000000 /dev/zero | tail -n 1 | sleep $1");
       assertThat(task.exit().join().reason()).contains("memory");
     }
 
     @Test
-    void itsCpuTimeIsInTheTasksResult() {
+    void aVisitorsCpuTimeIsInTheTasksResult() {
       TestRunner.Started task = begin();
       sh(task, "ulimit -t 1; while :; do :; done").end.join();
       assertThat(stop(task).cpuMs()).isGreaterThan(900);
@@ -281,7 +281,7 @@ class EntryTest {
     }
 
     @Test
-    void sixteenRunAtOnce() {
+    void sixteenVisitorsRunAtOnce() {
       TestRunner.Started task = begin();
       String meet = "mkdir -p in; : >in/$$; until [ $(ls in | wc -l) = 16 ]; do sleep 0.05; done";
       List<Visitor> all = IntStream.range(0, 16).mapToObj(_ -> sh(task, meet)).toList();

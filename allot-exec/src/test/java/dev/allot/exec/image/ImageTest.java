@@ -103,7 +103,7 @@ class ImageTest extends RunnerCase {
   }
 
   @Test
-  void itStandsStillInALapseOfTheLease() throws Exception {
+  void aTaskInAnImageStandsStillInALapseOfTheLease() throws Exception {
     assumeCgroup(Cgroup.UNIFIED);
     Path open = folder.resolve("open");
     var waiting = request("echo; until [ -e /open/go ]; do :; done; echo >/open/did").toBuilder();

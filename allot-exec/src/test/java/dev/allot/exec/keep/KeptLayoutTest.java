@@ -31,7 +31,8 @@ class KeptLayoutTest {
           linux.ProxyImage: IDLE_ENTRY=4325376 LIST_ENTRY=16973824 HEADER_BYTES=16
           linux.CallList: CONNECTION=3 CALL_BYTES=48
           """)
-  void aConstantStays(String type, String constants) throws ReflectiveOperationException {
+  void theConstantsThatTheNextBuildReadsKeepTheirValues(String type, String constants)
+      throws ReflectiveOperationException {
     for (String constant : constants.split(" ", -1)) {
       String name = constant.substring(0, constant.indexOf('='));
       Field field = Class.forName("dev.allot.exec." + type).getDeclaredField(name);

@@ -187,7 +187,7 @@ class KeptRunTest extends RunnerCase {
   }
 
   @Test
-  void andItLeavesNoTaskWithoutADeadline() throws Exception {
+  void aSuccessorThatDiesLeavesNoTaskWithoutADeadline() throws Exception {
     crash(Kind.PLAIN, 4_000, "sleep " + seconds + " & : >ready; wait");
     inJava(Successor.class, "search");
 

@@ -138,7 +138,7 @@ class MachineEndTest extends RunnerCase {
   }
 
   @Test
-  void soIsOneThatItSendsToAllThatItCan() {
+  void aSignalThatATaskSendsToAllThatItCanIsItsResult() {
     task = peer.start(shell("a", "trap 'exit 0' TERM; kill -TERM 1; kill -TERM 0"));
 
     assertThat(interrupted()).isFalse();

@@ -88,7 +88,7 @@ class ColdDiskStoriesTest {
   }
 
   @Test
-  void itAllExpires() {
+  void everyOldJobExpires() {
     stage.<Lanes>call(
         (api, reply) -> api.setLanes(new Lanes(Map.of("a", Stage.lane(1)), "1m"), true, reply));
     stage.world.runForMs(120_000);

@@ -33,7 +33,7 @@ class ExclusiveTaskStoriesTest {
   }
 
   @Test
-  void itStartsOnceTheBorrowersInItsWayHaveEnded() {
+  void anExclusiveTaskStartsOnceTheBorrowersInItsWayHaveEnded() {
     stage.submit(4, sleep("b", 60_000, 0, 1, "x"));
     stage.submit(100, sleep("b", 60_000));
     stage.world.runForMs(5_000);
@@ -67,7 +67,7 @@ class ExclusiveTaskStoriesTest {
   }
 
   @Test
-  void itGetsItsTurnsAmongTasksOfAllLengthsInItsOwnLaneAndAnother() {
+  void anExclusiveTaskGetsItsTurnsAmongTasksOfAllLengthsInItsOwnLaneAndAnother() {
     Random random = new Random(1);
     for (String lane : List.of("a", "b")) {
       stage.submit(

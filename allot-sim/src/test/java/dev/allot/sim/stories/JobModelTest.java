@@ -86,7 +86,7 @@ class JobModelTest {
   @AtLevel6
   @ParameterizedTest
   @MethodSource("seeds")
-  void soDoesOneWhoseJobsStillGrowAndSpanLanes(long seed) {
+  void aPoolWhoseJobsStillGrowAndSpanLanesAgreesWithTheModel(long seed) {
     play(seed);
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 public class KeptRunsRulesTest {
   @ParameterizedTest
   @EnumSource
-  void itsStoryFails(Bug bug, @TempDir Path folder) throws IOException {
+  void eachPlantedBugFailsItsStory(Bug bug, @TempDir Path folder) throws IOException {
     try (PatchedPeer peer = new PatchedPeer(bug.patch, folder)) {
       assertThat(peer.call(KeptRunsRulesTest.class, "run", String.class, bug.name()))
           .isEqualTo("failed");

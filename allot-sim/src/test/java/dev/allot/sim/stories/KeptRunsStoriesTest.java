@@ -45,7 +45,7 @@ class KeptRunsStoriesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 300, 5_000})
-  void itOutlivesTwoCrashesWithOneResultAndOneCharge(int betweenMs) {
+  void aKeptRunOutlivesTwoCrashesWithOneResultAndOneCharge(int betweenMs) {
     String id = start(ONCE);
     crashFor(5_000);
     stage.world.runForMs(betweenMs);
@@ -72,7 +72,7 @@ class KeptRunsStoriesTest {
   }
 
   @Test
-  void itsTimeLimitGoesOnWhereItWas() {
+  void aKeptRunsTimeLimitGoesOnWhereItWas() {
     String id = start(ONCE.toBuilder().timeLimitMs(30_000L).build());
     crashFor(8_000);
     stage.world.runForMs(40_000);

@@ -744,7 +744,7 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"REFILL", "OLD_COPY"})
-  void soDoesACancelThatIsForGood(Kind kind) {
+  void aCancelForGoodThatOnlyTheTasksShardForgotStands(Kind kind) {
     String job = jobAt(kept);
     String id = insist(on(lost, sleep(job, 3_600_000).build()));
     Runnable goBack = Disasters.prepare(stage, kind, lost);

@@ -77,7 +77,7 @@ class PassedTaskStoriesTest {
 
   @Test
   @Tag("sweep")
-  void soIsOneBehindManySizesOfAHigherPriority() {
+  void aGpuTaskBehindManySizesOfAHigherPriorityIsPassedForTenMinutesAtMost() {
     tasks.backlog(2_500, GpuTasks.of("other", 1, 1));
     for (int size = 1; size <= 6; size++) {
       tasks.backlog(1_500, GpuTasks.of("own", 1, 0).memoryMb(100 * size).priority(5));

@@ -73,7 +73,7 @@ class ReliefStoriesTest {
   }
 
   @Test
-  void oneThatStallsOnlyUnderLoadWaitsTwiceAsLongAfterEachRelapse() {
+  void aPeerThatStallsOnlyUnderLoadWaitsTwiceAsLongAfterEachRelapse() {
     List<Long> restsMs = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
       sick.machine().setStalls(40, 60);
@@ -89,7 +89,7 @@ class ReliefStoriesTest {
   }
 
   @Test
-  void oneThatFallsSilentAgainJustAfterItsProbationGetsOnlyOneShardAfterTheNext() {
+  void aPeerThatFallsSilentAgainJustAfterItsProbationGetsOnlyOneShardAfterTheNext() {
     for (int round = 0; round < 2; round++) {
       sick.machine().pause();
       stage.world.afterMs(900, sick.machine()::resume);
@@ -113,7 +113,7 @@ class ReliefStoriesTest {
   }
 
   @Test
-  void oneThatIsLateFromItsOwnWorkKeepsItsDuties() {
+  void aPeerThatIsLateFromItsOwnWorkKeepsItsDuties() {
     for (int ms = 0; ms < 30_000; ms += 100) {
       stage.world.afterMs(ms, () -> sick.machine().occupyMicros(40_000));
     }
@@ -130,7 +130,7 @@ class ReliefStoriesTest {
   }
 
   @Test
-  void oneThatAloneWaitsForACoreIsRelieved() {
+  void aPeerThatAloneWaitsForACoreIsRelieved() {
     sick.machine().setCoreWaits(40, 60);
     work(15_000, () -> false);
 
@@ -138,7 +138,7 @@ class ReliefStoriesTest {
   }
 
   @Test
-  void oneThatStallsWithCoresToSpareIsRelievedThoughTheOthersHaveNone() {
+  void aPeerThatStallsWithCoresToSpareIsRelievedThoughTheOthersHaveNone() {
     stage.world.machines().forEach(machine -> machine.setCoreWaits(2, 8));
     sick.machine().setStalls(40, 60);
     work(15_000, () -> false);

@@ -73,7 +73,7 @@ class SealStoriesTest {
   }
 
   @Test
-  void aRerunSealsIt() {
+  void aRerunSealsItsJob() {
     stage.submit(1, failing("j").build());
     stage.world.runForMs(5_000);
     stage.rerun("a", "j");
@@ -143,7 +143,7 @@ class SealStoriesTest {
   }
 
   @Test
-  void norDoesItRunTasksThatWereOnTheirWay() {
+  void aCancelledJobRunsNoTasksThatWereOnTheirWay() {
     stage.send(List.of(FIRST.toBuilder().hold(true).build()), OPEN);
     var stalled = new AtomicBoolean(true);
     stage
@@ -238,7 +238,7 @@ class SealStoriesTest {
   }
 
   @Test
-  void soIsOneThroughAJobThatIsStillOpen() {
+  void aCycleThroughAJobThatIsStillOpenIsRefused() {
     stage.send(List.of(FIRST), OPEN);
     stage.submit(List.of(FOLLOWER));
     TaskRequest back = LATER.toBuilder().after(List.of("f")).build();

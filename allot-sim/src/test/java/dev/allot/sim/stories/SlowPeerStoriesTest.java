@@ -79,7 +79,7 @@ class SlowPeerStoriesTest {
   }
 
   @Test
-  void soTheyDoOnceItIsRelieved() {
+  void peersThatDrainHandTheirCopiesToASlowPeerThatIsRelieved() {
     // A shard may be changing owners among the three just then, which takes a new term.
     assertThat(drainAllButThreeOnce(view -> view.members().stream().anyMatch(Member::resting)))
         .allMatch(set -> set.wholeTerm() > 0 && set.seats().size() == ReplicaSet.COPIES)
@@ -118,7 +118,7 @@ class SlowPeerStoriesTest {
   }
 
   @Test
-  void itHoldsUpNoStartAfterFiveSecondsThoughItKeepsItsSeats() {
+  void aSlowPeerHoldsUpNoStartAfterFiveSecondsThoughItKeepsItsSeats() {
     Stage stage = new Stage(16, LANES, peers(8, 4));
     SimulatedHost sick = stage.pool.host(3);
     stage.submit(2_000, sleep("batch", 3_000));
