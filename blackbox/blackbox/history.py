@@ -142,14 +142,14 @@ class History:
         return self.first_try(task["key"]).call.sent
 
     def slots(self, task: Json) -> int:
-        """A task that asks for more memory than its slots' part takes more slots."""
+        """On all its machines. A task that asks for more memory than its slots' part takes more."""
         request, peer = self.request(task), task["result"].get("peer")
         slots = int(request.get("slots", 1))
         for mark in self.marks("memory") if "memory_mb" in request else []:
             if mark.data["host"] == self.peer_hosts.get(peer):
                 part_mb = mark.data["mb"] / self.members[peer]["slots"]
                 slots = max(slots, math.ceil(request["memory_mb"] / part_mb))
-        return slots
+        return slots * int(request.get("machines", 1))
 
     @cached_property
     def all_sightings(self) -> list[Sighting]:
@@ -294,6 +294,25 @@ class History:
         for effect in sorted(self.effects, key=lambda effect: effect.at):
             by_run[effect.id, effect.attempt].append(effect)
         return dict(by_run)
+
+    def recorded_life(self, task: Json) -> list[Effect]:
+        return self.lives.get((task["id"], task["result"]["attempt"]), [])
+
+    @cached_property
+    def jobs(self) -> dict[str, list[Json]]:
+        """The finished tasks, by the names of their jobs."""
+        by_job = defaultdict(list)
+        for task in self.finished.values():
+            by_job[task.get("job", "")].append(task)
+        return dict(by_job)
+
+    def hosts_of(self, start: Effect) -> set[str]:
+        """An attempt on several machines may be lost before its ranks have reported."""
+        earlier = self.finished.get(start.id, {}).get("earlier_attempts", [])
+        told = [a.get("host", "") for a in earlier if a["attempt"] == start.attempt]
+        several = "machines" in self.first_try(start.key).request
+        reported = {effect.host for effect in self.lives[start.id, start.attempt]}
+        return reported.union(*(hosts.split(",") for hosts in told if several))
 
     @cached_property
     def synthetic_starts(self) -> dict[str, list[LoggedStart]]:

@@ -13,6 +13,8 @@ from blackbox.timing import wait_until
 from blackbox.tree import is_under
 
 MOST_UNFINISHED = 1500
+# Longer than any scenario's faults, and the healing after them.
+PATIENCE_S = 240
 
 
 def _with_one_lane_a_job(requests: list[Json]) -> list[list[Json]]:
@@ -54,6 +56,7 @@ class Load:
         self._feed_scope = {"lane": only_lane} if only_lane else {}
         self._lock = threading.Lock()
         self._stored: dict[str, Json] = {}
+        self._ids: dict[str, str] = {}
         self._recent: deque[str] = deque(maxlen=100)
         self._in_doubt: dict[str, Json] = {}
         self._followers: list[Follower] = []
@@ -123,11 +126,27 @@ class Load:
             for request, outcome in zip(requests, outcomes(call), strict=True):
                 if outcome["status"] in ("accepted", "duplicate"):
                     self._stored[outcome["id"]] = request
+                    self._ids[request["key"]] = outcome["id"]
                     self._recent.append(outcome["id"])
                     self._in_doubt.pop(request["key"], None)
                 elif outcome["status"] == "unknown":
                     self._in_doubt[request["key"]] = request
         return call
+
+    def insist(self, client: Client, rng: random.Random, requests: list[Json]) -> list[str]:
+        """Sends until every task is stored, also after a refusal, and gives their ids."""
+
+        def stored() -> bool:
+            if missing := [request for request in requests if request["key"] not in self._ids]:
+                self.send(client, rng.choice(self.urls), missing)
+            return not missing
+
+        if not wait_until(stored, PATIENCE_S):
+            raise TimeoutError(f"{requests[0]['key']} was not stored within {PATIENCE_S} s")
+        return [self._ids[request["key"]] for request in requests]
+
+    def has_ended(self, id: str) -> bool:
+        return id in self._followers[0].seen
 
     def stored(self) -> dict[str, Json]:
         with self._lock:

@@ -10,6 +10,7 @@ from blackbox.checks import judge
 from blackbox.checks.fairness import cpu_share, flood_errors, share_errors, slots_charged
 from blackbox.checks.recovery import failover_times
 from blackbox.checks.results import unwitnessed_steps_back
+from blackbox.checks.witnesses import feats
 from blackbox.history import History
 
 EXAMPLES = 3
@@ -50,6 +51,8 @@ def _figures(history: History) -> list[str]:
     ]
     if unjudged := unwitnessed_steps_back(history):
         figures.append(f"{unjudged} claims taken back and not judged")
+    if history.marks("fault"):
+        figures += [f"{count} {what}" for what, count in feats(history).items()]
     for window in history.marks("flooded"):
         worst = max(map(abs, flood_errors(history, window).values()), default=math.inf)
         used = sum(slots_charged(history, window).values())

@@ -1,6 +1,7 @@
 """The tasks that clients send. A command reports itself twice: in its output, and in a file."""
 
 import itertools
+import math
 import random
 from pathlib import Path
 
@@ -41,6 +42,19 @@ for name in $(echo "$ALLOT_DEVICES_GPU" | tr , ' '); do
 done
 while sleep 0.1; do echo "beat $me $host $(date +%s.%N)" >>"$EFFECTS"; done &
 """
+BEAT_S = 0.25
+# Reports and prints each beat. Its count is in memory, so no other process could go on for it.
+_BEATER = f"""read -r host </proc/sys/kernel/hostname
+exec 9<> <(:)
+for ((i = 0; i < BEATS; i++)); do
+  echo "beat $me $host $EPOCHREALTIME" >>"$EFFECTS"
+  echo "$me $host $i"
+  [ -e "$LAST_CALL" ] && break
+  read -rt {BEAT_S} -u 9
+done
+echo "done $me $host $EPOCHREALTIME" >>"$EFFECTS"
+"""
+_COLLECTED = 'cat */*/out >out 2>/dev/null; echo "$me" >>out'
 _PROGRAMS = Path(__file__).with_name("programs")
 
 
@@ -91,6 +105,22 @@ class Tasks:
         """`does` has further variables of `meter.py`."""
         return self.program(lane, "meter", {"WORK_S": work_s} | (does or {}), **options)
 
+    def witness(self, lane: str, seconds: float, exit_code: int = 0, **options: Json) -> Json:
+        """Beats on each of its machines until `last_call`, and collects its inputs and its name."""
+        # It overlooks the failure of a rank, as many scripts do.
+        launcher = "srun " if "machines" in options else ""
+        work = f'export me; {launcher}bash -c "$BEATER"; {_COLLECTED}'
+        request = self.command(lane, 0, exit_code, work, collect=["out"], **options)
+        beats = str(math.ceil(seconds / BEAT_S))
+        request["env"] |= {"BEATER": _BEATER, "BEATS": beats, "LAST_CALL": str(self.last_call)}
+        return request
+
+    @property
+    def last_call(self) -> Path:
+        """Witnesses end once this file exists."""
+        assert self._effects_file
+        return self._effects_file.with_name("last-call")
+
     def any(self, lane: str, rng: random.Random) -> Json:
         """Mostly short tasks, with enough long ones that every fault hits some as they run."""
         sleep_ms = rng.randint(1000, 2500) if rng.random() < 0.08 else rng.randint(10, 200)
@@ -120,6 +150,10 @@ class Tasks:
 def is_in_feed(task: Json, query: dict[str, str]) -> bool:
     in_job = "job" not in query or query["job"] == task.get("job")
     return in_job and is_under(task["lane"], query.get("lane", ""))
+
+
+def is_witness(request: Json) -> bool:
+    return "BEATS" in request.get("env", {})
 
 
 def exit_code_of(request: Json) -> int:

@@ -13,5 +13,6 @@ def breaks(check: str) -> Callable[[Story], None]:
     return lambda story: VIOLATIONS.append((check, story))
 
 
-def allowed(story: Story) -> None:
+def allowed(story: Story) -> Story:
     ALLOWED.append(story)
+    return story

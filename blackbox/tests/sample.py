@@ -96,7 +96,7 @@ class Sample:
         self.effect("start", number, attempt, f"peer{peer[1]}", start)
         self.effect("end", number, attempt, f"peer{peer[1]}", end)
         command = request(number, lane, exit_code) | options
-        return self._finish(command, sent, start, end, attempt, peer)
+        return self._finish(number, command, sent, start, end, attempt, peer)
 
     def sleep(
         self, number: int, start: float, end: float, logged: list[tuple[int, str]], attempt: int = 1
@@ -104,13 +104,20 @@ class Sample:
         """Adds a synthetic task that ends on p1, with the attempt and peer of each logged start."""
         self.events += [LoggedStart(f"t{number}", *each) for each in logged]
         synthetic = {"lane": "a", "key": f"k{number}", "sleep_ms": 100}
-        return self._finish(synthetic, 1, start, end, attempt, "p1")
+        return self._finish(number, synthetic, 1, start, end, attempt, "p1")
 
     def _finish(
-        self, request: Json, sent: float, start: float, end: float, attempt: int, peer: str
+        self,
+        number: int,
+        request: Json,
+        sent: float,
+        start: float,
+        end: float,
+        attempt: int,
+        peer: str,
     ) -> Json:
         key, lane, exit_code = request["key"], request["lane"], exit_code_of(request)
-        id = key.replace("k", "t")
+        id = f"t{number}"
         self.submit(sent, request, "accepted", id)
         result = {
             "exit_code": exit_code,

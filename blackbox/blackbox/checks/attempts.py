@@ -33,11 +33,13 @@ def _was_lost(history: History, start: Effect, again: Effect) -> bool:
     # A peer that is paused or cut off can start an attempt after its own removal.
     impaired = any(mark.at < start.at for mark in history.marks("pause", "cut"))
     begin = history.first_try(start.key).call.sent if impaired else start.at - POLLING_LAG_S
-    return any(loss.host == start.host for loss in history.losses_between(begin, again.at))
+    hosts = history.hosts_of(start)
+    return any(loss.host in hosts for loss in history.losses_between(begin, again.at))
 
 
 def _attempts_begun(history: History, task: Json) -> int:
-    """Leaves out each attempt that went to a peer while its disk was full, and never started."""
+    """Leaves out each attempt that never started, if it went to a peer while its disk was full,
+    or to several machines of which one gave up waiting for the others."""
     attempts = set(range(1, task["attempts"] + 1))
     if "command" in history.request(task):
         started = {start.attempt for start in history.starts.get(task["key"], [])}
@@ -47,6 +49,9 @@ def _attempts_begun(history: History, task: Json) -> int:
         for attempt, peer in enumerate(task.get("peers", []), start=1):
             if attempt not in started and history.peer_hosts.get(peer) in full:
                 attempts.discard(attempt)
+        for earlier in task.get("earlier_attempts", []):
+            if earlier["attempt"] not in started and "dropped out" in earlier.get("reason", ""):
+                attempts.discard(earlier["attempt"])
     return len(attempts)
 
 

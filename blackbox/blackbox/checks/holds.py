@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, peak
 from blackbox.history import History
-from blackbox.record import Effect, Json
+from blackbox.record import Effect
 from blackbox.tasks import DEVICE
 
 
@@ -44,23 +44,12 @@ def gpu_label_is_a_device(history: History) -> Iterator[str]:
             yield f"{host} has {slots[host]} GPU slots, and {count} were held at {history.when(at)}"
 
 
-def _jobs(history: History) -> dict[str, list[Json]]:
-    by_job = defaultdict(list)
-    for task in history.finished.values():
-        by_job[task.get("job", "")].append(task)
-    return by_job
-
-
-def _recorded_life(history: History, task: Json) -> list[Effect]:
-    return history.lives.get((task["id"], task["result"]["attempt"]), [])
-
-
 def after_is_kept(history: History) -> Iterator[str]:
     """A task starts once the jobs before it have succeeded. Else it is cancelled, and says why."""
-    jobs = _jobs(history)
+    jobs = history.jobs
     for task in history.finished.values():
         after = history.request(task).get("after", [])
-        earlier = [each for job in after for each in jobs[job]]
+        earlier = [each for job in after for each in jobs.get(job, [])]
         failed = {each["job"] for each in earlier if each["state"] != "succeeded"}
         starts = history.starts.get(task["key"], [])
         if failed:
@@ -70,16 +59,16 @@ def after_is_kept(history: History) -> Iterator[str]:
         elif after and task["state"] == "cancelled":
             yield f"{after} succeeded, and yet: {task}"
         elif after and starts:
-            ends = (life[-1] for each in earlier if (life := _recorded_life(history, each)))
+            ends = (life[-1] for each in earlier if (life := history.recorded_life(each)))
             if (last := max(ends, key=lambda effect: effect.at)).at > starts[0].at:
                 yield f"task {task['id']} started {last.at - starts[0].at:.2f} s before {last}"
 
 
 def job_limit_holds(history: History) -> Iterator[str]:
     """By the commands' own clocks. An attempt on a peer that was lost may overlap the next."""
-    for job, tasks in _jobs(history).items():
+    for job, tasks in history.jobs.items():
         if limit := history.request(tasks[0]).get("max_running"):
-            lives = filter(None, (_recorded_life(history, task) for task in tasks))
+            lives = filter(None, (history.recorded_life(task) for task in tasks))
             count, at = peak(map(_use, lives))
             if count > limit:
                 yield f"{job} may run {limit} tasks, and ran {count} at {history.when(at)}"

@@ -144,8 +144,10 @@ def cancel_gives_result(history: History) -> Iterator[str]:
     abandoned = {mark.data["lane"] for mark in history.marks("abandoned")}
     for id, task in history.finished.items():
         asked = id in ids or {"lane": task["lane"], "job": task.get("job")} in jobs
-        # `after_is_kept` judges those that waited for other jobs.
-        asked = asked or "after" in history.request(task)
+        # `after_is_kept` and `followers_end_as_told` judge those that waited for other jobs.
+        asked = asked or not {"after", "after_failure", "after_each"}.isdisjoint(
+            history.request(task)
+        )
         if task["state"] == "cancelled" and not asked and task["lane"] not in abandoned:
             yield f"task {id} was cancelled, and nobody asked"
 

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, peak
 from blackbox.history import LOG_SKEW_S, ROUNDING_S, History
-from blackbox.tasks import exit_code_of
+from blackbox.tasks import exit_code_of, is_witness
 
 # How long a signal, or the order to send one, may take.
 KILL_S = 2.0
@@ -31,10 +31,10 @@ def result_is_true(history: History) -> Iterator[str]:
         if (task["state"], result.get("exit_code")) != ("failed" if code else "succeeded", code):
             yield f"a task that exits with {code} has the result {task}"
         elif "command" in request and not lacked_file:
-            if (result["output"], result.get("stderr", "")) != (
-                f"{task['id']} {task['key']} {result['attempt']}\n",
-                "",
-            ):
+            # `output_is_whole` judges what a witness prints before that.
+            output, name = result["output"], f"{task['id']} {task['key']} {result['attempt']}\n"
+            named = output.endswith(name) if is_witness(request) else output == name
+            if not named or result.get("stderr"):
                 yield f"the output is not that of the recorded attempt: {task}"
             if history.own_pool and (task["key"], result["attempt"]) not in ends:
                 yield f"the recorded attempt never ran to its end: {task}"
@@ -58,8 +58,9 @@ def slots_not_exceeded(history: History) -> Iterator[str]:
     slots = {id: peer["slots"] for id, peer in history.members.items()}
     by_peer: dict[str, list[Use]] = defaultdict(list)
     for task in history.runs if history.true_clocks else []:
+        slots_here = history.slots(task) / history.request(task).get("machines", 1)
         by_peer[task["result"]["peer"]] += [
-            (since, until - ROUNDING_S, speed * history.slots(task))
+            (since, until - ROUNDING_S, speed * slots_here)
             for since, until, speed in history.stretches(task)
             if since < until - ROUNDING_S
         ]
@@ -83,7 +84,7 @@ def no_process_outlives(history: History) -> Iterator[str]:
         if task := history.finished.get(start.id):
             seen = history.seen_finished(task)
             silences += [] if history.faults_before(seen + KILL_S) else [(seen, math.inf)]
-        life = history.lives[start.id, start.attempt]
+        life = [e for e in history.lives[start.id, start.attempt] if e.host == start.host]
         late_s = max(
             (e.at - since for since, until in silences for e in life if e.at < until), default=0
         )

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, covered_s, peak, slots_at_starts
+from blackbox.checks.recovery import FREEZE_S
 from blackbox.checks.runs import SPEED_ROUNDING
 from blackbox.history import History, given_s, service_s, span, suspended_ms
 from blackbox.record import Json
@@ -26,7 +27,7 @@ def speeds_are_reported(history: History) -> Iterator[str]:
     for task in history.runs if history.common_clock else []:
         # A stopped peer cannot log that its tasks are held at their memory ceilings, or its lease.
         held = history.marks("memory") or history.adopted_from(task)
-        unlogged = held and history.peer_stopped_s(task)
+        unlogged = history.peer_stopped_s(task) > (0 if held else FREEZE_S - NEWS_S)
         alive = task["result"]["peer"] in history.last_members
         if alive and not unlogged and not history.log_agrees(task):
             logged = history.logged(task["id"], task["result"]["attempt"], *span(task))

@@ -5,6 +5,7 @@ import math
 from collections.abc import Iterator
 
 from blackbox.history import History, span, suspended_ms
+from blackbox.record import Pause
 
 LONGEST_PAUSE_S = 60.0
 # How long a freeze may take to reach a process that waits for a CPU.
@@ -18,7 +19,9 @@ def suspended_command_stands_still(history: History) -> Iterator[str]:
     if not history.common_clock:
         return
     for effect in history.effects:
-        for since, until in history.pauses_of(effect.id, effect.attempt):
+        # Each machine of a task has its own pauses, and the record has the first one's.
+        is_first = effect.host == history.lives[effect.id, effect.attempt][0].host
+        for since, until in history.pauses_of(effect.id, effect.attempt) if is_first else []:
             if since + FREEZE_S < effect.at < until - FREEZE_S and until < math.inf:
                 yield f"task {effect.id} ran {effect.at - since:.1f} s into a suspension"
     for ticks in history.ticks.values():
@@ -30,6 +33,12 @@ def suspended_command_stands_still(history: History) -> Iterator[str]:
                 yield f"task {tick.id} used {used_s:.1f} s of CPU in a pause of {paused_s:.1f} s"
 
 
+def _is_outside(history: History, pause: Pause) -> bool:
+    """Whether it began before its command did, or after that had ended."""
+    life = history.lives.get((pause.id, pause.attempt))
+    return not life or not life[0].at < pause.since < life[-1].at
+
+
 def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
     """Until a fault, and on peers with ample memory, no result, reply or log shows a pause."""
     if history.marks("memory") or not history.own_pool:
@@ -38,13 +47,15 @@ def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
         return  # Until their first restart the peers run a release that made no such promise.
     troubles = history.faults_before(math.inf) + history.marks("fill")
     calm_until = min((mark.at for mark in troubles), default=math.inf)
+    # One that waits for the file store leaves its slots meanwhile.
+    storing = {id for id, stored in history.stored.items() if "collect" in stored.request}
     for pause in history.pauses:
-        if pause.since < calm_until:
+        if pause.since < calm_until and not (pause.id in storing and _is_outside(history, pause)):
             yield f"task {pause.id} was suspended at {history.when(pause.since)}"
     for sighting in history.all_sightings:
         task = sighting.task
         stopped = suspended_ms(task) if "result" in task else task.get("suspended")
-        if stopped and sighting.call.answered < calm_until:
+        if stopped and sighting.call.answered < calm_until and task["id"] not in storing:
             yield f"{history.cite(sighting.call)} shows a suspension: {task}"
 
 

@@ -12,6 +12,7 @@ from blackbox.rig.sandbox import system
 
 
 def wipe(peer: Peer) -> None:
+    peer.note("wipe")
     # The dead peer's helpers may still be tidying up in it, so it is moved away first.
     grave = Path(tempfile.mkdtemp(dir=peer.data.parent))
     peer.data.rename(grave / "data")
@@ -21,6 +22,10 @@ def wipe(peer: Peer) -> None:
 def back_up(peer: Peer) -> None:
     scratch = shutil.ignore_patterns("allot-cells-*")
     shutil.copytree(peer.data, peer.data.with_name("backup"), ignore=scratch)
+
+
+def drop_backup(peer: Peer) -> None:
+    shutil.rmtree(peer.data.with_name("backup"))
 
 
 def copy_back(peer: Peer) -> None:

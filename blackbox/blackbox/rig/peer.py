@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 from blackbox.history import LOG_SKEW_S
 from blackbox.record import LoggedStart, Pause, Recorder, Speed
 from blackbox.rig import cgroup, cpu
+from blackbox.rig.sandbox import processes_of
 from blackbox.timing import now
 
 SLOTS = 8
@@ -28,6 +29,11 @@ class Build:
     previous: Path
     # Only a scenario that asks for it runs it.
     next: Path | None
+
+
+def _signal_if_there(pid: int, number: signal.Signals) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
 
 
 class Peer:
@@ -110,6 +116,17 @@ class Peer:
             self._signal("kill", signal.SIGKILL)
             self._killed_at[self._run_logs[-1]] = now()
 
+    def power_off(self) -> None:
+        """Ends its tasks and helpers too. All stop first, so that none sees another's end."""
+        self.note("power-off")
+        for pid in processes_of(self.host):
+            _signal_if_there(pid, signal.SIGSTOP)
+        self.kill()
+        while pids := processes_of(self.host):
+            for pid in pids:
+                _signal_if_there(pid, signal.SIGKILL)
+        self.wait()
+
     def expect_refusal(self) -> None:
         """The process that has just been started should exit with an error."""
         assert self._process
@@ -141,6 +158,9 @@ class Peer:
         for thread in Path(f"/proc/{self._process.pid}/task").iterdir():
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread.name), cpus)
+
+    def note(self, kind: str) -> None:
+        self._recorder.mark(kind, host=self.host)
 
     def said(self, since: int = 0) -> str:
         """Its log, from a byte offset."""
@@ -182,7 +202,7 @@ class Peer:
 
     def _signal(self, kind: str, number: signal.Signals) -> None:
         assert self._process
-        self._recorder.mark(kind, host=self.host)
+        self.note(kind)
         self._process.send_signal(number)
 
     def _await_exit(self, process: subprocess.Popen[bytes]) -> None:

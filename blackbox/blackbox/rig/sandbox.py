@@ -1,9 +1,12 @@
 """Each scenario has network, mount and PID namespaces of its own, so no fault leaves it."""
 
+import contextlib
 import os
 import socket
 import subprocess
+from collections import defaultdict
 from collections.abc import Iterable
+from pathlib import Path
 
 
 def wrap(command: list[str]) -> list[str]:
@@ -16,6 +19,20 @@ def wrap(command: list[str]) -> list[str]:
 def system(*command: str, stdin: str = "") -> None:
     path = os.environ["PATH"] + ":/usr/sbin:/sbin"
     subprocess.run(command, input=stdin, text=True, check=True, env=os.environ | {"PATH": path})
+
+
+def processes_of(host: str) -> list[int]:
+    """The live processes of this sandbox that have the host name."""
+    by_namespace = defaultdict(list)
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            by_namespace[(process / "ns/uts").readlink()].append(int(process.name))
+
+    def is_named(pid: int) -> bool:
+        ask = ["nsenter", f"--uts=/proc/{pid}/ns/uts", "hostname"]
+        return subprocess.run(ask, capture_output=True, text=True).stdout.strip() == host
+
+    return [pid for pids in by_namespace.values() if is_named(min(pids)) for pid in pids]
 
 
 class Network:
