@@ -62,7 +62,9 @@ def no_false_not_found(history: History) -> Iterator[str]:
     for call in history.calls:
         # A team is told nothing of other teams' tasks.
         is_admin = not call.actor.startswith("team")
-        if call.status == 404 and call.path.startswith("/v1/tasks/") and is_admin:
+        # `output_is_whole` judges whether an attempt's output may be gone.
+        not_found = call.status == 404 and "output of attempt" not in str(call.reply)
+        if not_found and call.path.startswith("/v1/tasks/") and is_admin:
             stored = history.stored.get(call.path.split("/")[3])
             if stored and stored.call.answered < call.sent:
                 yield f"{history.cite(call)} gave 404, after {history.cite(stored.call)} stored it"

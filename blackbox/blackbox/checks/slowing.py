@@ -154,12 +154,15 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
 
 def _bound_lenders(history: History, task: Json) -> list[tuple[float, float]]:
     """When other lanes ran tasks on its peer that are wide, or that fit only some peers."""
+    host = history.peer_hosts.get(task["result"]["peer"])
     return [
-        span(other)
+        (run["started_at_ms"] / 1000, run.get("ended_at_ms", run.get("finished_at_ms")) / 1000)
         for other in history.finished.values()
-        if "started_at_ms" in other["result"]
-        if other["result"]["peer"] == task["result"]["peer"] and other["lane"] != task["lane"]
+        if other["lane"] != task["lane"]
         if history.slots(other) > 1 or {"needs", "devices"} & set(history.request(other))
+        for run in [*other.get("earlier_attempts", []), other["result"]]
+        if "started_at_ms" in run
+        if run.get("peer") == task["result"]["peer"] or host in run.get("host", "").split(",")
     ]
 
 

@@ -206,16 +206,18 @@ def workers_keep_to_their_token(history: History) -> Iterator[str]:
 
 
 def feats(history: History) -> Counter[str]:
-    """What the recorded attempts went through, to show how much the checks had to judge."""
+    """What witnesses went through, to show how much the checks had to judge."""
     counts = Counter[str]()
-    for task in filter(_ran, _witnesses(history)):
-        life, several = history.recorded_life(task), "machines" in history.request(task)
-        hosts, (started, ended) = {effect.host for effect in life}, span(task)
-        crashed = _befell(history, life, life[-1].at, "kill") if life else []
-        removed = any(r.host in hosts and started < r.at < ended for r in history.removals)
+    for task in _witnesses(history):
+        several = "machines" in history.request(task)
         counts["witnesses"] += 1
-        counts["outlived a crash"] += bool(crashed)
-        counts["adopted after a silence"] += removed and not crashed and not several
         counts["on several machines"] += several
-        counts["of those adopted"] += several and removed
+        for start in history.starts.get(task["key"], []):
+            life = history.lives[start.id, start.attempt]
+            lasts = {effect.host: effect.at for effect in life}
+            kills = _befell(history, life, life[-1].at - SIGNAL_S, "kill")
+            removed = any(start.at < r.at < lasts.get(r.host, 0) for r in history.removals)
+            counts["of those adopted"] += removed and several
+            counts["others adopted after a silence"] += removed and not kills and not several
+            counts["after a crash"] += bool(kills) and not several
     return counts
