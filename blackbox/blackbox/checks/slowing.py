@@ -9,6 +9,7 @@ from blackbox.checks.recovery import FREEZE_S
 from blackbox.checks.runs import SPEED_ROUNDING
 from blackbox.history import History, given_s, service_s, span, suspended_ms
 from blackbox.record import Json
+from blackbox.tasks import is_witness
 from blackbox.tree import setting, sure_slots
 
 # Of the tasks of steady lanes, this part may take so many times their length.
@@ -35,6 +36,19 @@ def speeds_are_reported(history: History) -> Iterator[str]:
             yield f"logged as slowed {slowed_s:.3f} s, and given {service_s(logged):.3f} s: {task}"
 
 
+def _unseen_beside(history: History, task: Json) -> list[tuple[float, float]]:
+    """When its peer had a witness that no result places there: a rank, or a lost attempt."""
+    host = history.peer_hosts.get(task["result"]["peer"])
+    return [
+        (run["started_at_ms"] / 1000 - NEWS_S, end_ms / 1000 + NEWS_S)
+        for other in history.finished.values()
+        if is_witness(request := history.request(other))
+        for run in other.get("earlier_attempts", []) + [other["result"]] * ("machines" in request)
+        if "started_at_ms" in run and host in run.get("host", "").split(",")
+        for end_ms in [run.get("ended_at_ms") or run["finished_at_ms"]]
+    ]
+
+
 def _beside_resumed_s(history: History, task: Json) -> float:
     """A suspended task's slots are given to others, so its peer is overfull when it goes on."""
     peer = task["result"]["peer"]
@@ -44,7 +58,7 @@ def _beside_resumed_s(history: History, task: Json) -> float:
         for pause in history.pauses
         if pause.peer == peer and pause.until is not None and pause.id in ends
     ]
-    return covered_s(resumed, *span(task))
+    return covered_s(resumed + _unseen_beside(history, task), *span(task))
 
 
 def slowing_names_its_cause(history: History) -> Iterator[str]:
@@ -154,15 +168,12 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
 
 def _bound_lenders(history: History, task: Json) -> list[tuple[float, float]]:
     """When other lanes ran tasks on its peer that are wide, or that fit only some peers."""
-    host = history.peer_hosts.get(task["result"]["peer"])
-    return [
-        (run["started_at_ms"] / 1000, run.get("ended_at_ms", run.get("finished_at_ms")) / 1000)
+    return _unseen_beside(history, task) + [
+        span(other)
         for other in history.finished.values()
-        if other["lane"] != task["lane"]
+        if "started_at_ms" in other["result"]
+        if other["result"]["peer"] == task["result"]["peer"] and other["lane"] != task["lane"]
         if history.slots(other) > 1 or {"needs", "devices"} & set(history.request(other))
-        for run in [*other.get("earlier_attempts", []), other["result"]]
-        if "started_at_ms" in run
-        if run.get("peer") == task["result"]["peer"] or host in run.get("host", "").split(",")
     ]
 
 

@@ -10,13 +10,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 
+from blackbox.crew import Crew
 from blackbox.rig import disk
 from blackbox.rig.file_store import FolderStore
 from blackbox.rig.peer import Peer
 from blackbox.rig.pool import HEAL_S
-from blackbox.scenarios.stage import Stage, scenario
+from blackbox.scenarios.stage import TREE, Stage, scenario
 from blackbox.teams import Teams
 from blackbox.timing import now, wait_until
+from blackbox.tree import leaf_shares
 
 STABLE = 5
 FAULTS_S = 140
@@ -50,6 +52,7 @@ class _Havoc:
         self._lock = threading.Lock()
         self._cuts: list[list[tuple[Peer, Peer]]] = []
         self._mending: list[Peer] = []
+        self._spared = 0
         self._plan: list[_Fault] = []
 
     def draw(self, rng: random.Random, sheltered: list[Peer]) -> None:
@@ -92,7 +95,8 @@ class _Havoc:
             list(threads.map(cause, self._plan))
         time.sleep(max(0, began + FAULTS_S - now()))
         counts = Counter(fault.does.__name__[1:].replace("_", " ") for fault in self._plan)
-        self._stage.figure(f"faults ({', '.join(f'{n} {name}' for name, n in counts.items())})")
+        drawn = ", ".join(f"{count} {name}" for name, count in counts.items())
+        self._stage.figure(f"faults ({drawn}; {self._spared} spared a pool that was not whole)")
 
     def _add(
         self,
@@ -194,6 +198,7 @@ class _Havoc:
             get = self._pool.client.get
             may = all(get(peer.url, "/readyz").status == 200 for peer in self._mending)
             self._mending = victims if may else self._mending
+            self._spared += not may
         return may
 
 
@@ -244,3 +249,17 @@ def everything_at_once(stage: Stage) -> None:
     pool.heal()
     stage.finish(list(stage.load.stored()))
     teams.fetch(pool.client, stage.rng)
+
+
+@scenario(peers=STABLE + 4, by_default=False)
+def everything_then_shares(stage: Stage) -> None:
+    """The same, and then ten minutes in which the lanes without a cap have backlogs."""
+    everything_at_once.story(stage)
+    stage.load.senders = Crew(stage.pool.client, stage.seed)
+    tree = {"lanes": {name: lane for name, lane in TREE["lanes"].items() if "cap" not in lane}}
+    for lane in leaf_shares(tree):
+        stage.load.keep_backlog(lane, 100, (1000, 4000))
+    stage.wait(2)
+    since = now()
+    time.sleep(600)
+    stage.recorder.mark("backlogged", since=since, tree=tree)
