@@ -20,7 +20,7 @@ from blackbox.timing import now, wait_until, wall_clock_step_s
 from blackbox.tree import leaf_shares
 
 MOST_PEERS_WITH_CLIENTS = 7
-TREE = {
+TREE: Json = {
     "lanes": {
         "batch": {"weight": 1},
         "capped": {"weight": 1, "cap": 12},
