@@ -16,8 +16,11 @@ import dev.allot.api.Stops;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Crew;
+import dev.allot.env.Envelope;
+import dev.allot.env.Message;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
+import dev.allot.routing.RoutingMessage;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskId;
@@ -131,6 +134,25 @@ class GangStoriesTest {
     assertThat(stage.task(id).attempts()).isOne();
   }
 
+  @Test
+  @ExpectedToFail("the first member gives up after 2 s, and that is listed as a lost attempt")
+  void aMemberThatIsSlowToStartCostsNoAttempt() {
+    long untilMs = stage.world.nowMs() + 4_000;
+    stage
+        .world
+        .network()
+        .lose(
+            envelope ->
+                stage.world.nowMs() < untilMs
+                    && unwrapped(envelope) instanceof OwnerMessage.Report report
+                    && report.progress().stream().anyMatch(news -> news.startedAtMs() != 0));
+    String id = submit(gang("a", 3, 1_000).atMostOnce(true));
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.task(id).attempts()).isOne();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void ifAMachineIsLostAllStopAndItRunsAgainWhole(int rank) {
@@ -230,7 +252,7 @@ class GangStoriesTest {
             envelope ->
                 stage.world.nowMs() < untilMs
                     && envelope.from().equals(slow)
-                    && envelope.body() instanceof OwnerMessage.Report report
+                    && unwrapped(envelope) instanceof OwnerMessage.Report report
                     && !report.outcomes().isEmpty());
 
     Result result = resultOf(stage.<Task>call((api, reply) -> api.cancel(id, reply)));
@@ -407,6 +429,10 @@ class GangStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  private static Message unwrapped(Envelope envelope) {
+    return envelope.body() instanceof RoutingMessage.Relay relay ? relay.body() : envelope.body();
   }
 
   private static TaskRequest.Builder gang(String lane, int machines, long sleepMs) {
