@@ -1,4 +1,4 @@
-"""A pool that never stops on its way to the release that `formats/next_release.py` makes."""
+"""A pool that never stops on its way to another release."""
 
 import random
 import re
@@ -62,12 +62,12 @@ def _require_said(stage: Stage, command: str, code: int, pattern: str) -> None:
     stage.require("upgrade", held, f"`allot {command}` exits with {code} and /{pattern}/: {said}")
 
 
-def _roll_all(stage: Stage, to: Path) -> None:
+def _roll_all(stage: Stage, to: Path, later: Path) -> None:
     peers = stage.pick(len(stage.pool.peers))
     first, rest = peers[:4], peers[4:]
     _roll(stage, first, to)
     _strike(stage)
-    behind = sorted(peer.host for peer in stage.pool.peers if peer.allot != stage.build.next)
+    behind = sorted(peer.host for peer in stage.pool.peers if peer.allot != later)
     _require_said(stage, "upgrade finish", 1, f"{behind[0]}.* cannot speak level")
     _require_said(stage, "status", 0, "upgrade is unfinished")
     _roll(stage, rest, to)
@@ -114,10 +114,8 @@ def _next(stage: Stage) -> Path:
     return stage.build.next
 
 
-@scenario(peers=STABLE + 2, by_default=False)
-def upgrade_live(stage: Stage) -> None:
-    """With --next: under load and faults, all peers go forward, back and forward, and finish."""
-    pool, later = stage.pool, _next(stage)
+def _begin(stage: Stage) -> None:
+    pool = stage.pool
     for peer in pool.peers:
         peer.slots = 4
         peer.options = ["--grace", "8s"] + ["--worker-only"] * (peer in pool.peers[STABLE:])
@@ -125,6 +123,25 @@ def upgrade_live(stage: Stage) -> None:
     pool.heal()
     stage.load.mix(stage.lanes)
     stage.load.keep_backlog("batch", 40, (100, 2500), commands=True)
+
+
+@scenario(peers=STABLE + 2, by_default=False)
+def upgrade_and_back(stage: Stage) -> None:
+    """With --previous: the last release opens what this one has written, until the finish."""
+    _begin(stage)
+    own = stage.build.allot
+    for release in (own, stage.build.previous, own):
+        _roll_all(stage, release, own)
+    _require_said(stage, "upgrade finish", 0, "Nothing is left")
+    _strike(stage)
+    _require_unlogged(stage, UNREADABLE)
+
+
+@scenario(peers=STABLE + 2, by_default=False)
+def upgrade_live(stage: Stage) -> None:
+    """With --next: under load and faults, all peers go forward, back and forward, and finish."""
+    pool, later = stage.pool, _next(stage)
+    _begin(stage)
     level = stage.ask("GET", "/v1/upgrade").reply["level"]
     early: list[Call] = []
 
@@ -134,7 +151,7 @@ def upgrade_live(stage: Stage) -> None:
     eager = Crew(pool.client, stage.seed)
     eager.add("eager", 0.2, try_early)
     for release in (later, stage.build.allot, later):
-        _roll_all(stage, release)
+        _roll_all(stage, release, later)
     eager.stop()
     _require_refusals(stage, early)
     _require_unlogged(stage, f"{NEW_MESSAGE}|{UNREADABLE}")

@@ -11,7 +11,8 @@ from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now
 
 RESTART_CODE = 76
-COMMAND_LIMIT_S = 400
+# Above the longest time that a scenario allows a roll, so that a slow one is timed.
+COMMAND_LIMIT_S = 900
 
 
 def begin_full(stage: Stage, stable: int, orderly: bool = True) -> None:

@@ -6,9 +6,16 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
+import dev.allot.api.Json;
 import dev.allot.api.Reply;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -41,6 +48,30 @@ record SimulatedBackup(BackupHead head, List<List<BackupPage>> shards, int resta
     }
     return new SimulatedBackup(
         insist(stage, (api, reply) -> api.backups().head(reply)), shards, restarts);
+  }
+
+  private record Manifest(BackupHead head, List<Part> shards) {}
+
+  private record Part(String entry, int pages) {}
+
+  /** Reads a file that a real client wrote. */
+  static SimulatedBackup read(Path file) throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(file)) {
+      Manifest manifest =
+          Json.builder().build().readValue(Files.readAllBytes(zip.getPath("manifest.json")), Manifest.class);
+      List<List<BackupPage>> shards = new ArrayList<>();
+      for (Part part : manifest.shards()) {
+        ByteBuffer entry = ByteBuffer.wrap(Files.readAllBytes(zip.getPath(part.entry())));
+        List<BackupPage> pages = new ArrayList<>();
+        while (pages.size() < part.pages()) {
+          byte[] rows = new byte[entry.getInt()];
+          entry.get(rows);
+          pages.add(new BackupPage(rows, null));
+        }
+        shards.add(pages);
+      }
+      return new SimulatedBackup(manifest.head(), shards, 0);
+    }
   }
 
   String found(Stage stage) {
