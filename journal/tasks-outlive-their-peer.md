@@ -70,9 +70,9 @@ The real peers ran as root, on four busy cores, with the controllers of cgroup v
 | --- | --- |
 | `tasks-outlive-crashes`: five kills of a worker | Four tasks kept their process, output, collected file, memory limit and exit code. |
 | A simulated roll of nine stable peers and 40 workers, full of hour-long tasks | Under ten minutes, and no task started twice. |
-| `tasks-outlive-a-roll` from this build to that of `formats/next_release.py`: five peers, 40 endless tasks | 57 s, and no task started twice. `tasks-outlive-an-upgrade`, which has 49 peers, has **not been run**. |
+| `tasks-outlive-a-roll` from this build to that of `formats/next_release.py`: five peers, 40 endless tasks | 57 s, and no task started twice. `tasks-outlive-an-upgrade`, which has 49 peers, was [run later](upgrading-to-0.9.md#nine-stable-peers-and-40-workers). |
 | `KeptBenchmark`: the peer's CPU time, in three warm rounds | A task takes 4.0 to 4.5 ms, and 4.6 to 5.2 ms if it is kept. A GiB of output takes 0.8 to 1.2 s, and 1.3 to 2.5 s through the `splice`. A task of under 4 s is never kept. |
-| `check-unit` with systemd 252 and cgroup v2 | One process outlived a kill and `allot restart`, and each successor recovered it. The emulated peer, short of CPU, then took over 180 s to be ready, so the later stories have **not been run**, nor have the other kinds of cgroups. |
+| `check-unit` with systemd 252 and cgroup v2 | One process outlived a kill and `allot restart`, and each successor recovered it. The emulated peer, short of CPU, then took over 180 s to be ready, so the other stories were [run later](upgrading-to-0.9.md#under-systemd). |
 | The two units there, with a script in place of the peer | A stop, a stop while the peer was down, and an exit with 0 each left no task. After an exit with 2 it stayed. |
 | `model/adopt.pml`, with crashes | It holds in 13.8 million states, and each of its 13 planted bugs is found. |
 

@@ -58,7 +58,9 @@ record SimulatedBackup(BackupHead head, List<List<BackupPage>> shards, int resta
   static SimulatedBackup read(Path file) throws IOException {
     try (FileSystem zip = FileSystems.newFileSystem(file)) {
       Manifest manifest =
-          Json.builder().build().readValue(Files.readAllBytes(zip.getPath("manifest.json")), Manifest.class);
+          Json.builder()
+              .build()
+              .readValue(Files.readAllBytes(zip.getPath("manifest.json")), Manifest.class);
       List<List<BackupPage>> shards = new ArrayList<>();
       for (Part part : manifest.shards()) {
         ByteBuffer entry = ByteBuffer.wrap(Files.readAllBytes(zip.getPath(part.entry())));
