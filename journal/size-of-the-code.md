@@ -23,7 +23,7 @@ The lines are features, and not waste. Of the 198,098, 18,062 were imports and 2
 
 | Change | Lines | Cost |
 | --- | --- | --- |
-| Generated builders replace `TaskRequest`'s own, and the copies in 17 other records | 1,058 | One library at compile time, and none at run time. A clean build took 66.7 s of CPU against 63.8, once each. |
+| Generated builders replace `TaskRequest`'s own, and the copies in 17 other records | 1,058 | One library at compile time, and none at run time. A clean build took 66.7 s of CPU against 63.8, and a strict one of the first two modules 49.6 against 46.8, once each. |
 | `PeerApi` calls the gateway's parts, where `Gateway` only passed a call on. Eight methods that nothing called are gone, and `Route` has one factory. | 228 | Those parts are public fields. |
 
 **Which processor.** RecordBuilder was the first thought, and was only read. It writes a class of its own name, so a program that names `TaskRequest.Builder` would no longer compile. Immutables lets a nested class extend what it writes. A program compiled against 0.8.0's jars ran unchanged on the new ones. The style in `Built` turns off its copies of collections and its checks, so the constructor sees just what it saw before. The price is that NullAway no longer sees a component that a *new* builder leaves unset, so start from a copy.

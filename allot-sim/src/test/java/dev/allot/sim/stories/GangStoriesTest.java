@@ -75,7 +75,7 @@ class GangStoriesTest {
   }
 
   @Test
-  void itSpansZonesOnlyIfNoneHasRoom() {
+  void aGangSpansZonesOnlyIfNoneHasRoom() {
     List<String> ids = stage.submit(2, gang("a", 3, 60_000).slots(4).build());
     stage.world.runForMs(2_000);
     String inTheLastZone = submit(gang("a", 3, 60_000).slots(4));
@@ -218,7 +218,7 @@ class GangStoriesTest {
   }
 
   @Test
-  void itIsListedOnEachOfItsMachinesAndNoOther() {
+  void aGangIsListedOnEachOfItsMachinesAndNoOther() {
     String id = submit(gang("a", 3, 600_000));
     stage.world.runForMs(3_000);
     Task task = stage.task(id);
@@ -331,7 +331,7 @@ class GangStoriesTest {
   }
 
   @Test
-  void itsMembersCountTogetherUnderACap() {
+  void aGangsMembersCountTogetherUnderACap() {
     stage = stageOf(new Lanes.Node(1.0, 10, null, null, null, null));
     String tooWide = submit(gang("a", 6, 1_000).slots(2));
     List<String> ids = stage.submit(4, gang("a", 3, 10_000).slots(2).build());
@@ -344,7 +344,7 @@ class GangStoriesTest {
   }
 
   @Test
-  void oneThatNeedsMoreMachinesThanThereAreHoldsNoneAndSaysSo() {
+  void aGangThatNeedsMoreMachinesThanThereAreHoldsNoneAndSaysSo() {
     String id = submit(gang("a", 13, 1_000).exclusive(true));
     stage.submit(48, sleep("b", 60_000));
     stage.world.runForMs(5_000);
