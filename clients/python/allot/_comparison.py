@@ -159,9 +159,13 @@ class Comparison:
         """An initializer or a call may import a module itself, and change it at once."""
         if name not in self._modules:
             return None
-        later = sys.meta_path[sys.meta_path.index(self) + 1 :]
-        finders = (each for each in later if hasattr(each, "find_spec"))
-        spec: Any = next(filter(None, (f.find_spec(name, path, target) for f in finders)), None)
+        # Another finder may ask all the others too.
+        self._modules.remove(name)
+        try:
+            finders = (each for each in sys.meta_path if hasattr(each, "find_spec"))
+            spec: Any = next(filter(None, (f.find_spec(name, path, target) for f in finders)), None)
+        finally:
+            self._modules.add(name)
 
         def run(module: object) -> None:
             del spec.loader.exec_module
