@@ -15,3 +15,17 @@ In seed 702159 a stable peer logged that it had refused a worker's message, whic
 ## A worker with no door
 
 In seed 702278 addresses were dealt anew until the `--join` of a worker with a token led only to workers. One of them had the pool key, and referred it to a stable peer every 14 s. A worker with a token rightly believes no other worker, and the manual asks for stable peers in its `--join`. The swarm's operator mends a `--join` that leads nowhere, but took that worker for a door. It now does so only for workers that have the key themselves.
+
+Seed 706529 was of the same kind. The three peers that drained behind a split, and were wiped, were the very three that every `--join` names. The swarm now gives them other addresses in that case.
+
+## A wait that a wrong date made five minutes long
+
+In seed 706094 a shard granted two tasks just after a power cut, while its date was 2.8 hours behind. Their worker died within a second. The shard's next owner had the right date, took them for tasks that had run for hours, and parked them for all of `lost_after`. Only the owner that made a grant could tell its true age.
+
+| Option | Verdict |
+| --- | --- |
+| Let the swarm wait longer, as clocks may cost time | Refused. It would hide any other stall of five minutes. |
+| Judge a run by the shard's age alone, which counts served time and uses no date | Refused. It misses outages and the last moments of an owner that crashed, so a run of just over a minute could be denied its wait. |
+| Bound the difference of dates by that age and a minute | Chosen. The claim stores one more number. A jump of the date now costs a minute at most, and the bound never denies a wait. |
+
+A date that jumps back still makes a long run look young, so that it is not waited for, and runs again elsewhere.

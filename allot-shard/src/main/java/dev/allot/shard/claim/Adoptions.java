@@ -76,9 +76,11 @@ public final class Adoptions {
   /** Only a claim that knows its worker's disk can be parked. */
   Claim withCustody(Claim claim) {
     Member worker = router.view().member(requireNonNull(claim.worker()));
+    // A claim from before level 7 may have run for days.
+    long ranMs = Math.max(0, loop.wallMs() - claim.grantedAtMs());
     return (worker == null || state.level < OwnerMessage.Orphan.FROM_LEVEL)
         ? claim
-        : claim.inCustodyOf(worker, state.era());
+        : claim.inCustodyOf(worker, state.era(), state.ageMs - ranMs);
   }
 
   /** Answers false, having changed nothing, if the claim of this removed worker is not to wait. */

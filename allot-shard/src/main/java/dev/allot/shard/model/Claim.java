@@ -81,6 +81,7 @@ public record Claim(
    *
    * @param era the shard's at the grant, so that no run is adopted across a restore
    * @param adopted an earlier incarnation started it, so it can never be given back
+   * @param grantedAtAgeMs the shard's age at the grant, which rests on no date
    */
   @Since(7)
   public record Custody(
@@ -88,7 +89,8 @@ public record Claim(
       @Nullable NodeId node,
       long era,
       boolean adopted,
-      @Nullable Credential credential) {}
+      @Nullable Credential credential,
+      long grantedAtAgeMs) {}
 
   /**
    * Since when a parked claim waits for its worker, by the pool's date.
@@ -191,8 +193,9 @@ public record Claim(
         .build();
   }
 
-  public Claim inCustodyOf(Member member, long era) {
-    var kept = new Custody(member.disk(), member.node(), era, false, member.credential());
+  public Claim inCustodyOf(Member member, long era, long grantedAtAgeMs) {
+    var kept =
+        new Custody(member.disk(), member.node(), era, false, member.credential(), grantedAtAgeMs);
     return copy().custody(kept).absence(null).build();
   }
 
@@ -228,9 +231,10 @@ public record Claim(
   public Claim adoptedBy(Member heir, long allowance) {
     List<PeerId> peers = new ArrayList<>(attempts);
     peers.set(peers.size() - 1, heir.id());
+    Custody last = requireNonNull(custody);
     Custody next =
         new Custody(
-            heir.disk(), heir.node(), requireNonNull(custody).era(), true, heir.credential());
+            heir.disk(), heir.node(), last.era(), true, heir.credential(), last.grantedAtAgeMs());
     return copy()
         .worker(heir.id())
         .attempts(List.copyOf(peers))

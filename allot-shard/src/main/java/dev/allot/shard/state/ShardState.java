@@ -283,11 +283,13 @@ public final class ShardState {
   }
 
   /**
-   * The pool's date may have jumped since the grant, which only the owner that made it can tell.
+   * The pool's date may have jumped since the grant. The owner that made it can tell exactly, and
+   * others go by the shard's age. That misses outages, so it may shorten a wait but never deny one.
    */
   public long mostAgeMs(Claim claim) {
     return claim.wasAdopted() || claim.number() < firstClaimOfTerm
-        ? Long.MAX_VALUE
+        ? servedSinceMs(requireNonNull(claim.custody()).grantedAtAgeMs())
+            + OwnerMessage.Orphan.LEAST_RUN_MS
         : queueOf(claim.task()).lanePart.meter().openForMs(claim.number()) + DATE_SLACK_MS;
   }
 

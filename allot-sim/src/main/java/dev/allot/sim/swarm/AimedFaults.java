@@ -37,7 +37,9 @@ record AimedFaults(
     split.heal();
     world().runForMs(dice.between(1000, 20_000));
     rack.forEach(host -> host.machine().crash());
-    rack.forEach(pool::start);
+    // Wiped peers whose `--join` names only each other can find no pool.
+    boolean alone = rack.containsAll(pool.stableHosts().subList(0, rack.size()));
+    rack.forEach(host -> pool.start(host, alone ? pool.hosts().reversed() : pool.hosts()));
     return "drained %s behind a split".formatted(rack);
   }
 

@@ -96,6 +96,22 @@ class AdoptionStoriesTest {
     assertKilledUnthawed(id);
   }
 
+  @Test
+  void aJumpOfTheDateAddsAtMostAMinuteToTheWaitUnderANewOwner() {
+    String id = start(ONCE);
+    stage.world.machines().forEach(machine -> machine.moveWallClockMs(3_600_000));
+    SimulatedHost owner = stage.replicas(0).getFirst();
+    owner.machine().crash();
+    stage.pool.start(owner);
+    stage.world.runForMs(20_000);
+
+    cut();
+    stage.world.runForMs(130_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.RUNNING);
+    stage.world.runForMs(90_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 30})
   void itsLaneBoundsTheWait(int seconds) {
