@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.allot</groupId>
   <artifactId>allot</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>A leaderless weighted fair-share scheduler.</description>
 

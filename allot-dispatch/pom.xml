@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>allot-dispatch</artifactId>
   <description>A peer as the owner of shards: it drives them, and answers the calls that reach them.</description>

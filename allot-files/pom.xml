@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>allot-files</artifactId>
   <description>Packs and unpacks the files that travel with tasks, for clients and peers alike.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>allot-filestore</artifactId>
   <description>The file store as peers use it: a folder or S3, lanes' quotas, the cache and expiry.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>allot-lab</artifactId>
   <description>The commands that measure allot. As the last module, it also lays out the build.</description>

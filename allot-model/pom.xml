@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>allot-model</artifactId>
   <description>What all parts of the protocol share: the environment, lanes, the ledger, views and tasks.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.allot</groupId>
     <artifactId>allot</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>allot-scheduler</artifactId>
   <description>Shares and placement at a shard owner, and the slots of a worker.</description>
