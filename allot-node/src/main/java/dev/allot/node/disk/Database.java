@@ -139,7 +139,8 @@ final class Database implements AutoCloseable {
   /** Null if it would have to read a file. */
   @Nullable List<Store.Row> peek(byte[] key) {
     var cached = new Holder<byte[]>();
-    if (!db.keyMayExist(key, cached)) {
+    // Nearly every key is new, and asking for a value costs a quarter more, though there is none.
+    if (!db.keyMayExist(key, null) || !db.keyMayExist(key, cached)) {
       return List.of();
     }
     byte[] value = cached.getValue();

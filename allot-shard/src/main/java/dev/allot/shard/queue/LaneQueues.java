@@ -274,6 +274,11 @@ public final class LaneQueues {
       return;
     }
     Set<TaskQueue> line = requireNonNull(of(account.queues.getFirst().key().shape())).startable;
+    if (line.size() == 1) {
+      change.run();
+      changeEach.accept(line.iterator().next());
+      return;
+    }
     List<TaskQueue> inLine =
         account.queues.stream().filter(each -> each.entry.startableTasks > 0).toList();
     inLine.forEach(line::remove);
