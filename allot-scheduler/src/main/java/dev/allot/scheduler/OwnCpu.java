@@ -25,6 +25,7 @@ public final class OwnCpu {
   private final Loop loop;
   private long measuredAtMicros;
   private long usedMicros;
+  private long usedCpuMicros;
   private double busyPart;
   private double allowedTransitMs = MOST_TRANSIT_MS;
   private long holdsBackUntilMs = Long.MIN_VALUE;
@@ -34,20 +35,27 @@ public final class OwnCpu {
     this.loop = loop;
     measuredAtMicros = loop.nowMicros();
     usedMicros = loop.busyMicros();
+    usedCpuMicros = loop.cpuMicros();
   }
 
   public void measure() {
     long passedMicros = loop.nowMicros() - measuredAtMicros;
     if (passedMicros >= SPAN_MICROS) {
-      long beforeMicros = usedMicros;
-      usedMicros = loop.busyMicros();
+      long busyMicros = loop.busyMicros() - usedMicros;
+      long cpuMicros = loop.cpuMicros() - usedCpuMicros;
+      usedMicros += busyMicros;
+      usedCpuMicros += cpuMicros;
       measuredAtMicros += passedMicros;
-      busyPart = (double) (usedMicros - beforeMicros) / passedMicros;
+      busyPart = (double) busyMicros / passedMicros;
       double factor =
           busyPart > SATURATED_FROM
               ? NARROWED
               : StrictMath.pow(WIDENED, (double) passedMicros / SPAN_MICROS);
-      allowedTransitMs = Math.clamp(factor * allowedTransitMs, LEAST_TRANSIT_MS, MOST_TRANSIT_MS);
+      // Fewer claims do not shorten its waits for a core, and would only make smaller batches.
+      // The square was chosen by trial: journal/young-peers-rate.md.
+      double slowness = Math.max(1, (double) busyMicros / Math.max(1, cpuMicros));
+      double leastMs = Math.min(MOST_TRANSIT_MS, LEAST_TRANSIT_MS * slowness * slowness);
+      allowedTransitMs = Math.clamp(factor * allowedTransitMs, leastMs, MOST_TRANSIT_MS);
     }
   }
 

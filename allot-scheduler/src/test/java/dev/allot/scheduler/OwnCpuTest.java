@@ -22,6 +22,22 @@ class OwnCpuTest {
   }
 
   @Test
+  void aThreadThatWaitsForItsCoreAllowsLongerTransitUntilItHasOne() {
+    for (int second = 0; second < 3; second++) {
+      loop.waitForCoreMs(475);
+      work(1, 475);
+    }
+    assertThat(cpu.allowedTransitMs()).isEqualTo(400);
+
+    loop.waitForCoreMs(950);
+    work(1, 0);
+    assertThat(cpu.allowedTransitMs()).isEqualTo(1_000);
+
+    work(2, 950);
+    assertThat(cpu.allowedTransitMs()).isEqualTo(100);
+  }
+
+  @Test
   void claimsThatWaitForSlowDisksDoNotCountAsHeldBack() {
     work(10, 100);
     cpu.claimHeldBack();

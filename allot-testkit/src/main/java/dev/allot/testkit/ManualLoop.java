@@ -14,6 +14,7 @@ public final class ManualLoop implements Loop {
   public double cpuShare = 1;
 
   private long cpuMicros;
+  private long waitedMicros;
   private long nowMicros;
   private long scheduled;
 
@@ -42,6 +43,16 @@ public final class ManualLoop implements Loop {
   /** Counts as work, and moves no clock. */
   public void spendCpuMs(long ms) {
     cpuMicros += 1000 * ms;
+  }
+
+  /** Counts as time with work in which the thread had no core. */
+  public void waitForCoreMs(long ms) {
+    waitedMicros += ms * 1_000;
+  }
+
+  @Override
+  public long busyMicros() {
+    return cpuMicros + waitedMicros;
   }
 
   @Override
