@@ -105,7 +105,7 @@ Six more runs set this build beside 0.8.0. In five of them, the host withheld on
 | This build | **7.0**, 11.3, 15.3, **6.0**, **5.3**, 21.2 | 15.9 (13.8 to 18.2) | 231 to 460 | 17.8, 22.6, 26.6, 30.5, 26.6, 31.9 |
 | Without the window | Not run | | | 20.4, 22.4, 30.1, 32.5, 24.3, 29.9 |
 
-**Two losses are real, and neither is explained.**
+**Two losses are real.** They were [traced later](young-peers-rate.md).
 
 - On a host that stalls, the pool near its capacity finished a third to a half of what 0.8.0 did, in three runs of six. We suspected the window, which shrinks without end if every claim takes over 100 ms while other work keeps the thread busy. But four kinds of stalls in the simulator showed no such loss. On three crowded cores without the optimising compiler, one run each gave 6,600 a second with it and 6,000 without.
   A guard that widens the window when the rate falls by 15% gained nothing in the simulator, and was not merged ("Widen the window on claims when it costs the rate"). The next trial should stall the host on purpose, with and without the window.

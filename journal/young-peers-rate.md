@@ -78,3 +78,38 @@ Outside those threads, syncs take 2 to 4 µs more and HTTP with JSON about 2. Cl
 - The pause for a machine's end begins at commands of 100 ms.
 
 **What stands in the way.** The profile is flat, and its largest parts are old. Looking up new keys takes 13% of the protocol threads, half of it in finding each table's part of its filter. Encoding takes 12%. RocksDB's flushes and compactions take a quarter of the whole process.
+
+## In turn with 0.8.0
+
+Each build ran three times, in turn, with all the changes above. The synthetic loads had two pools in each run. `short-tasks` counted its seconds 22 to 40, and its judge found no violation.
+
+| | 0.8.0 | Now |
+| --- | --- | --- |
+| `short-tasks` on four peers, thousands a second | 44.6, 50.9, 46.7, 42.8, 40.3, 40.0 | **35.9**, 42.3, 44.4, 41.9, 40.9, 44.1 |
+| Its protocol threads, µs for a task | 50 to 66 | 64 to 76 |
+| 20,000 offered to a young pool | 19.4 to 22.8 | 19.2 to 23.4 |
+| The same, with peers stopped for 30% | 13.1 to 14.6 | 13.9 to 18.9 |
+| Ten times that | 20.6 to 28.4 | 25.1 to 30.9 |
+| A small lane's p99 then, ms | 602 to 1,478 | 199 to 342 |
+| `/bin/true` a second, in a first burst of 20,000 | 7,016, 6,118, 6,380 | 6,022, 6,411, 6,778 |
+| In the second | 5,188, 6,429, 4,447 | 6,662, 6,753, 7,632 |
+| In the third | 7,709, 6,827, 6,566 | 6,865, 7,522, 8,228 |
+| Slots busy with the first 9,600 of `sleep 0.05`, % | 87.7, 87.1, 83.7 | 85.4, 88.5, 85.0 |
+| With the next 9,600 | 93.2, 93.4, 93.1 | 93.1, 93.3, 93.1 |
+
+So `short-tasks` is 4% under 0.8.0 by medians and 6% by means, where it was 13 to 19% under in this setting. After a minute, when 0.8.0 has compiled its code too, it was 15% under in three runs side by side. **The aim of 0.8.0's rate is missed there.** This machine was quicker than the earlier ones, so 20,000 a second was under the young pool's capacity, and that row shows less than it seems to.
+
+## Real commands
+
+They had four peers of 16 slots on 16 cores. Before these changes, `/bin/true` ran 2 to 9% under 0.8.0 side by side. A command takes about 60 µs more on its own thread, of 2,200 in all. A trace of system calls shows one new step for each: reading the zygote's status, for [a machine's end](machine-end.md). That was not timed alone.
+
+**Slots kept busy by 50 ms commands are no regression,** as 0.8.0 gives the same figures. They count 50 ms for each command, from the first request until the last result was read. The manual's earlier 95 to 96% came from a script that was not kept, and this one does not repeat it for 0.8.0.
+
+| Where the slots' time goes, % | First burst | Second |
+| --- | --- | --- |
+| A run takes 52.4 to 52.9 ms, with the start and the exit of `sleep` | 4.5 | 4.3 |
+| Until the first start, which takes about 210 ms and then 33 | 2.4 | 0.4 |
+| The last round, and reading its results | 0.9 | 0.9 |
+| The rest, which in the first burst falls mostly in its first two seconds | 4 to 7 | 1.2 |
+
+The first row alone allows 95.4%. So 95% needs a longer burst and no gap at all, or the next command must be launched while the last one still runs. That was not built.
