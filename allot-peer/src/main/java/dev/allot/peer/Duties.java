@@ -32,9 +32,7 @@ import dev.allot.view.View;
 import dev.allot.worker.HostAccounts;
 import dev.allot.worker.Worker;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -89,36 +87,15 @@ final class Duties {
     dispatcher = new Dispatcher(context, router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
-    loop = context.loop();
     restores = new RestoreServer(router, this::serve);
     prices = new PriceQuestions(context.loop(), worker::receive);
   }
 
-  private static final long OPENINGS_APART_MS = Long.getLong("apart", 0);
-  private final TreeMap<Integer, ShardLog> unopened = new TreeMap<>();
-  private final dev.allot.env.Loop loop;
-  private boolean resting;
-
   void open(int shard, ShardLog log) {
-    unopened.put(shard, log);
-    if (!resting) {
-      openNext();
-    }
-  }
-
-  private void openNext() {
-    Map.Entry<Integer, ShardLog> next = unopened.pollFirstEntry();
-    resting = next != null && OPENINGS_APART_MS > 0;
-    if (next != null) {
-      restores.open(next.getKey(), next.getValue());
-    }
-    if (resting) {
-      loop.afterMs(OPENINGS_APART_MS, this::openNext);
-    }
+    restores.open(shard, log);
   }
 
   void close(int shard) {
-    unopened.remove(shard);
     restores.close(shard);
     dispatcher.close(shard);
   }

@@ -66,12 +66,10 @@ public final class Proposer implements PaxosRound.Question {
   /** Every peer handles every decree, so a larger pool takes routine changes in larger batches. */
   private static final int MEMBERS_PER_SPACING_MS = 16;
 
-  private static final long LEAST_WORKER_SPACING_MS = Long.getLong("spacing", 250);
+  private static final long LEAST_WORKER_SPACING_MS = 100;
 
   /** Well within the life of a petition. */
   private static final long MOST_WORKER_SPACING_MS = 1000;
-
-  private static final int WORKERS_IN_DECREE = Integer.getInteger("admits", Integer.MAX_VALUE);
 
   private static final int MAX_APPLICATIONS = 4096;
 
@@ -348,12 +346,6 @@ public final class Proposer implements PaxosRound.Question {
 
     // The newest first: of two incarnations on one disk, it is the likelier to be alive.
     Stream.concat(fromVoters.stream(), applications.values().reversed().stream())
-        .filter(each -> !each.member().workerOnly())
-        .forEach(draft::admit);
-    applications.values().reversed().stream()
-        .filter(each -> each.member().workerOnly())
-        .filter(each -> self.view().member(each.member().id()) == null)
-        .limit(WORKERS_IN_DECREE)
         .forEach(draft::admit);
     removalPolicy.removeOverdue(draft);
     draftId = self.random().nextLong();

@@ -562,7 +562,7 @@ public final class BudgetedPart {
   private boolean mayStartWithin(long slots) {
     long most =
         rush.shared(loop.nowMs())
-            ? Math.min(slots, Budgets.spare(rush.sureShares(loop.nowMs()) * Math.max(1, sure(Shape.ANY)), pool.settings(lane)))
+            ? Math.min(slots, Budgets.spare(Math.max(1, sure(Shape.ANY)), pool.settings(lane)))
             : slots;
     return meter.heldSlots() + meter.efficiency() <= (double) most + Shares.ROUNDING
         && !windowFull()

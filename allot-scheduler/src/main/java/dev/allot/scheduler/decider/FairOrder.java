@@ -199,7 +199,7 @@ final class FairOrder {
     }
     rush.asks(demand - widest, nowMs);
     if (rush.shared(nowMs)) {
-      entitlement = Math.min(entitlement, Math.max(rush.sureShares(nowMs) * account.sure, Math.max(widest, tally.served)));
+      entitlement = Math.min(entitlement, Math.max(account.sure, Math.max(widest, tally.served)));
     }
     // Without news of some lanes, or of its own shards, it takes only the slots that are offered.
     double heard =
@@ -510,7 +510,6 @@ final class FairOrder {
 
   boolean mayStart(ShapeQueue queue) {
     return queue.grantable
-        && (!Rush.OFFERS || tally.held < rush.sureShares(loop.nowMs()) * Math.max(1, pool.sureShares().of(lane)))
         && withinNeverSlowedLimit(queue)
         && !barred(queue)
         && (!settings.capped() || caps().room(lane) >= queue.width())

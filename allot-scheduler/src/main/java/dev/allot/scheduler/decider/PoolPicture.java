@@ -122,7 +122,6 @@ public final class PoolPicture implements LaneReadings {
     for (LaneReport report : heard) {
       if (report.lane() < lanes.length) {
         lanes[report.lane()] = report;
-        rushes.heard(report.lane(), report.demand(), sureShares().of(report.lane()));
         demand[report.lane()] = (double) (report.demand() - neverSlowedBeyondLimit(report));
         if (!report.special().isEmpty()) {
           special.put(report.lane(), report.special());

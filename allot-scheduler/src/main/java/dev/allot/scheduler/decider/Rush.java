@@ -17,11 +17,6 @@ public final class Rush {
 
   private final int lane;
   private final PoolPicture pool;
-  static final boolean CHAIN = Boolean.getBoolean("chain");
-  static final boolean OFFERS = Boolean.getBoolean("offers");
-  static final boolean GOSSIP = Boolean.getBoolean("gossip");
-  static final long STEP = Long.getLong("step", 1200);
-  private long beganAtMs;
   private long unheardUntilMs = Long.MIN_VALUE;
   private long calmFromMs = Long.MIN_VALUE;
 
@@ -37,17 +32,6 @@ public final class Rush {
       latestUntilMs = untilMs;
     }
 
-    private final java.util.Map<Integer, Long> calm = new java.util.HashMap<>();
-    long nowMs;
-    void heard(int lane, long demand, double sure) {
-      if (GOSSIP && demand > MANY_SHARES * Math.max(1, sure)) {
-        if (nowMs >= calm.getOrDefault(lane, Long.MIN_VALUE)) {
-          add(lane, nowMs + UNHEARD_MS);
-        }
-        calm.put(lane, nowMs + CALM_MS);
-      }
-    }
-
     private long untilMsBeside(int lane) {
       return lane == latest ? otherUntilMs : latestUntilMs;
     }
@@ -60,13 +44,11 @@ public final class Rush {
 
   /** Takes the slots that the whole lane asks for, beyond those of its first task. */
   public void asks(long slots, long nowMs) {
-    pool.rushes.nowMs = nowMs;
     double many = MANY_SHARES * Math.max(1, pool.sureShares().of(lane));
     if (slots <= many) {
       return;
     }
     if (nowMs >= calmFromMs && pool.of(lane).demand() <= many) {
-      beganAtMs = nowMs;
       unheardUntilMs = nowMs + UNHEARD_MS;
       pool.rushes.add(lane, unheardUntilMs);
     }
@@ -75,13 +57,6 @@ public final class Rush {
 
   /** Whether the lane must keep to its sure share for now. A lone burst need not. */
   public boolean shared(long nowMs) {
-    if (CHAIN && nowMs < unheardUntilMs) {
-      unheardUntilMs = Math.max(unheardUntilMs, pool.rushes.untilMsBeside(lane));
-    }
     return nowMs < unheardUntilMs && nowMs < pool.rushes.untilMsBeside(lane);
-  }
-
-  public double sureShares(long nowMs) {
-    return shared(nowMs) ? Math.max(1, (double) (nowMs - beganAtMs) / STEP) : Double.POSITIVE_INFINITY;
   }
 }
