@@ -161,6 +161,7 @@ final class Scheduling {
   void hear() {
     List<LaneReport> reports =
         heard.read(peer.loadTable().notices(), pool.deciders(), peer.context().loop().nowMs());
+    pool.rushes().hear(reports, peer.context().loop().nowMs());
     pool.hear(reports, peer.loadTable().vacancies());
     pool.slowWorkers().hear(peer.loadTable().delays(), peer.context().loop().nowMs());
     deciders.gossipHeard();

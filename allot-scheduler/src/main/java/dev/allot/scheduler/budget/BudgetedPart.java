@@ -17,7 +17,6 @@ import dev.allot.scheduler.decider.PartOrder;
 import dev.allot.scheduler.decider.PartReport;
 import dev.allot.scheduler.decider.PoolPicture;
 import dev.allot.scheduler.decider.Rest;
-import dev.allot.scheduler.decider.Rush;
 import dev.allot.task.Bid;
 import dev.allot.task.Offer;
 import dev.allot.task.Shape;
@@ -65,7 +64,6 @@ public final class BudgetedPart {
   private final Loop loop;
   private final Renewals renewals;
   private final RingCalls calls;
-  private final Rush rush;
   private final List<Pending> pending = new ArrayList<>(0);
   private final Set<PeerId> avoid = new LinkedHashSet<>();
 
@@ -108,7 +106,6 @@ public final class BudgetedPart {
     loop = owner.loop;
     renewals = new Renewals(meter, backlog);
     calls = new RingCalls(pool, meter, lane, shard);
-    rush = new Rush(lane, pool);
     tickedAtMs = loop.nowMs();
   }
 
@@ -561,7 +558,7 @@ public final class BudgetedPart {
 
   private boolean mayStartWithin(long slots) {
     long most =
-        rush.shared(loop.nowMs())
+        pool.rushes().shared(lane, loop.nowMs())
             ? Math.min(slots, Budgets.spare(Math.max(1, sure(Shape.ANY)), pool.settings(lane)))
             : slots;
     return meter.heldSlots() + meter.efficiency() <= (double) most + Shares.ROUNDING
@@ -610,7 +607,7 @@ public final class BudgetedPart {
     Predicate<Backlog.Line> fits = line -> fit(line).peers() > 0 && width(line) <= settings.cap();
     lines = lines.stream().allMatch(fits) ? lines : lines.stream().filter(fits).toList();
     if (!lines.isEmpty()) {
-      rush.asks((lines.getFirst().tasks() - 1) * settings.shards().size(), loop.nowMs());
+      pool.rushes().asks(lane, (lines.getFirst().tasks() - 1) * settings.shards().size(), loop.nowMs());
     }
   }
 

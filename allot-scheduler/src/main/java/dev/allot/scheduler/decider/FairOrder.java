@@ -81,7 +81,6 @@ final class FairOrder {
   private final IntFunction<CapFamily> families;
   private final Runnable onWaking;
   final LaneDebt debt;
-  private final Rush rush;
   private final long takesOverUntilMs;
 
   /** Each shard's part of the lag that the last decider told of. */
@@ -102,6 +101,8 @@ final class FairOrder {
   /** What it would be due if it asked for everything. */
   private double entitlement;
 
+  private double mostInSurge = Double.POSITIVE_INFINITY;
+
   /** Its due, without what it has inherited under a cap. */
   private double ownDue;
 
@@ -117,7 +118,6 @@ final class FairOrder {
     this.onWaking = onWaking;
     takesOverUntilMs = pool.backlogged(lane) ? loop.nowMs() + SHARDS_AWAITED_MS : Long.MIN_VALUE;
     debt = new LaneDebt(pool.of(lane).debtMs());
-    rush = new Rush(lane, pool);
     if (pool.backlogged(lane)) {
       account.takeOver(pool.due(lane));
     }
@@ -197,10 +197,10 @@ final class FairOrder {
     if (waking() && demand > account.sure) {
       entitlement = Math.min(entitlement, Math.max(account.sure, widest));
     }
-    rush.asks(demand - widest, nowMs);
-    if (rush.shared(nowMs)) {
-      entitlement = Math.min(entitlement, Math.max(account.sure, Math.max(widest, tally.served)));
-    }
+    pool.rushes().asks(lane, demand - widest, nowMs);
+    mostInSurge = pool.rushes().mostSlots(lane, nowMs);
+    double most = pool.rushes().shared(lane, nowMs) ? account.sure : mostInSurge;
+    entitlement = Math.min(entitlement, Math.max(most, Math.max(widest, tally.served)));
     // Without news of some lanes, or of its own shards, it takes only the slots that are offered.
     double heard =
         nowMs < takesOverUntilMs && tally.parts.size() < settings.shards().size()
@@ -268,11 +268,16 @@ final class FairOrder {
   List<Bid> bids() {
     List<Bid> bids = new ArrayList<>(1);
     for (ShapeQueue queue : tally.front) {
-      if (mayStart(queue) && !queue.shape.isGang()) {
+      if (mayStart(queue) && !queue.shape.isGang() && !leavesToSurge(queue)) {
         bids.add(bid(queue));
       }
     }
     return bids;
+  }
+
+  /** Tasks that are not fluid have {@link #awaitsNews}. */
+  private boolean leavesToSurge(ShapeQueue queue) {
+    return tally.held >= mostInSurge && queue.fluid() && !owed(queue);
   }
 
   long claimedSlots() {

@@ -44,8 +44,7 @@ public final class PoolPicture implements LaneReadings {
 
   private static final double FAR_AHEAD_MS = 2_500;
 
-  final Rush.Seen rushes = new Rush.Seen();
-
+  private final Rushes rushes = new Rushes(this);
   private final SlowWorkers slowWorkers = new SlowWorkers();
   private final Map<Long, SureShares> sureBySlots = new HashMap<>();
   private @Nullable LaneSettings[] settings = {};
@@ -73,6 +72,7 @@ public final class PoolPicture implements LaneReadings {
   private double driftMs;
   private double commonLagMs;
   private double stretch = 1;
+  private boolean manyIdle;
   private boolean slotsToSpare;
   private boolean anyFarAhead;
   private boolean anyOverserved;
@@ -135,8 +135,9 @@ public final class PoolPicture implements LaneReadings {
     double closedInUse = Math.clamp(inUse - slots, 0, (double) ring.closedSlots());
     duesWithClosed =
         closedInUse > 0 ? scarcity.divide(tree, demand, slots + closedInUse).shares : dues.shares;
+    manyIdle = inUse < NEARLY_FULL * slots;
     slotsToSpare =
-        inUse < NEARLY_FULL * slots
+        manyIdle
             && heard.stream()
                 .flatMap(report -> report.bids().stream())
                 .allMatch(this::refillsItself);
@@ -258,6 +259,10 @@ public final class PoolPicture implements LaneReadings {
     linked = next;
   }
 
+  public Rushes rushes() {
+    return rushes;
+  }
+
   public SlowWorkers slowWorkers() {
     return slowWorkers;
   }
@@ -338,6 +343,10 @@ public final class PoolPicture implements LaneReadings {
   /** Whether a lane that does not lack CPU is clearly over its due. */
   public boolean anyOverDue() {
     return anyOverDue;
+  }
+
+  boolean hasManyIdleSlots() {
+    return manyIdle;
   }
 
   /** Whether many slots are idle, and no lane depends on offers that others pass on. */

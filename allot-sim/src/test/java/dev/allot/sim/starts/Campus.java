@@ -50,6 +50,11 @@ final class Campus implements Observer {
   private long keys;
 
   Campus(long seed, int workerCount) {
+    this(seed, workerCount, Map.of());
+  }
+
+  /** The {@code idle} lanes send nothing, and so only make the sure shares smaller. */
+  Campus(long seed, int workerCount, Map<String, Lanes.Node> idle) {
     this.workerCount = workerCount;
     world = new World(seed);
     pool = new SimulatedPool(world);
@@ -60,7 +65,7 @@ final class Campus implements Observer {
       pool.add(new Workload.Group(1, 0, List.of(), ZONES.get(peer % ZONES.size())));
     }
     IntStream.range(0, workerCount).forEach(_ -> addWorker());
-    Map<String, Lanes.Node> lanes = new TreeMap<>();
+    Map<String, Lanes.Node> lanes = new TreeMap<>(idle);
     IntStream.range(0, TEAMS).forEach(team -> lanes.put(team(team), Lanes.Node.of(weight(team))));
     WATCHED.forEach(lane -> lanes.put(lane, Lanes.Node.of(25)));
     pool.form(new Lanes(lanes), ShardTable.USUAL_COUNT);
@@ -161,7 +166,7 @@ final class Campus implements Observer {
   }
 
   /** Tries another peer after a refusal or a silence. */
-  private void send(List<TaskRequest> tasks) {
+  void send(List<TaskRequest> tasks) {
     boolean[] accepted = {false};
     Countdown over =
         new Countdown(

@@ -60,6 +60,37 @@ class SmallTeamsStoriesTest {
         .allSatisfy(team -> assertThat(ended(stage, team)).as(team).isGreaterThanOrEqualTo(10));
   }
 
+  /** Slowing would not hold back their commands, if those only slept. */
+  @Test
+  void theFirstTeamsOfASurgeLeaveIdleSlotsToThoseThatFollow() {
+    Stage stage = new Stage(4, teams(30), peers(6, 50));
+    stage.world.runForMs(5_000);
+    for (int team = 0; team < 30; team++) {
+      int count = team == 0 ? 30 : 100;
+      stage.submit(count, sleep("t" + team, 600_000));
+      stage.world.runForMs(200);
+    }
+    stage.world.runForMs(5_000);
+
+    assertThat(teams(30).keySet())
+        .allSatisfy(
+            team ->
+                assertThat(stage.runs(run -> team.equals(run.request().lane())).size())
+                    .as("%s, which is due 10", team)
+                    .isBetween(9, 30));
+  }
+
+  @Test
+  void teamsThatCameTogetherSoonBorrowTheIdlePool() {
+    Stage stage = new Stage(4, teams(30), peers(6, 50));
+    stage.world.runForMs(5_000);
+    stage.submit(30, sleep("t0", 600_000));
+    stage.submit(300, sleep("t1", 600_000));
+    stage.world.runForMs(3_000);
+
+    assertThat(stage.slotsUsed(500, "t0") + stage.slotsUsed(500, "t1")).isGreaterThan(299);
+  }
+
   /** Slots then change hands slowly, and slowed tasks have them meanwhile. */
   @Test
   @Tag("sweep")

@@ -1,0 +1,106 @@
+package dev.allot.scheduler.decider;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The backlogs that one peer has seen arrive: on its shards, as their decider, or in gossip. Lanes
+ * that rush together each think themselves alone. A small one could so start more tasks than its
+ * share will finish in an hour, and slowing takes none of them back.
+ */
+public final class Rushes {
+  /** A lane that asks for under so many times its sure share can take little too much. */
+  private static final double MANY_SHARES = 2;
+
+  /** Other owners may see their lanes wake a tick later, and their deciders a tick after that. */
+  private static final long UNHEARD_MS = 2 * PoolPicture.NEWS_MS;
+
+  /** A backlog that runs dry for less than this, between its client's batches, is no news. */
+  private static final long CALM_MS = 5_000;
+
+  /** A surge's first comers get more the sooner this is. See journal/surges.md. */
+  private static final double DOUBLES_MS = 2_400;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private final PoolPicture pool;
+  private final Map<Integer, Rush> byLane = new HashMap<>();
+
+  // The latest two lanes that rushed.
+  private int latest = -1;
+  private long latestAtMs = NEVER;
+  private long otherAtMs = NEVER;
+
+  /** Since then, each rush has come before the last was heard of. */
+  private long surgeAtMs;
+
+  private static final class Rush {
+    long atMs = NEVER;
+    long calmFromMs = NEVER;
+  }
+
+  Rushes(PoolPicture pool) {
+    this.pool = pool;
+  }
+
+  /** Takes gossip that the picture does not have yet. */
+  public void hear(List<LaneReport> reports, long nowMs) {
+    for (LaneReport report : reports) {
+      // A new owner hears of old backlogs too, and one wide task is no backlog.
+      if (pool.complete() && report.waitingTasks() > 1) {
+        asks(report.lane(), report.demand(), nowMs);
+      }
+    }
+  }
+
+  /** Takes the slots that the whole lane asks for, beyond those of its first task. */
+  public void asks(int lane, long slots, long nowMs) {
+    double many = MANY_SHARES * sure(lane);
+    if (slots <= many) {
+      return;
+    }
+    Rush rush = byLane.computeIfAbsent(lane, _ -> new Rush());
+    if (nowMs >= rush.calmFromMs && pool.of(lane).demand() <= many) {
+      rush.atMs = nowMs;
+      surgeAtMs = unheard(latestAtMs, nowMs) ? surgeAtMs : nowMs;
+      otherAtMs = lane == latest ? otherAtMs : latestAtMs;
+      latest = lane;
+      latestAtMs = nowMs;
+    }
+    rush.calmFromMs = nowMs + CALM_MS;
+  }
+
+  /** Whether the lane must keep to its sure share for now. A lone burst need not. */
+  public boolean shared(int lane, long nowMs) {
+    return anyBeside(lane, nowMs) && unheard(rushedAtMs(lane), nowMs);
+  }
+
+  /**
+   * The most that the lane may hold while a surge fills the pool, as more backlogs are likely to
+   * come. The limit doubles, so that a pool to which they always come soon has none.
+   */
+  double mostSlots(int lane, long nowMs) {
+    boolean fills = pool.hasManyIdleSlots() && pool.complete();
+    return fills && anyBeside(lane, nowMs) && rushedAtMs(lane) >= surgeAtMs
+        ? sure(lane) * StrictMath.pow(2, (double) (nowMs - surgeAtMs) / DOUBLES_MS)
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private boolean anyBeside(int lane, long nowMs) {
+    return unheard(lane == latest ? otherAtMs : latestAtMs, nowMs);
+  }
+
+  private long rushedAtMs(int lane) {
+    Rush rush = byLane.get(lane);
+    return rush == null ? NEVER : rush.atMs;
+  }
+
+  private static boolean unheard(long atMs, long nowMs) {
+    return nowMs < atMs + UNHEARD_MS;
+  }
+
+  private double sure(int lane) {
+    return Math.max(1, pool.sureShares().of(lane));
+  }
+}
