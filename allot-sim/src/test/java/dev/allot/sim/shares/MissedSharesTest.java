@@ -83,7 +83,7 @@ class MissedSharesTest {
   @Tag("sweep")
   @ExpectedToFail("N70: a few seconds of a lane's old due are most of a minute of its new one")
   void soTheyDoInEveryRun() {
-    assertLightLanesGetTheirShares(82, 90, 94, 84);
+    assertLightLanesGetTheirShares(89, 82, 90, 94, 84);
   }
 
   @Test
