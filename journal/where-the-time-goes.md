@@ -131,8 +131,8 @@ Sending a trickle to workers with a direct link was timed alone in the simulator
 
 ## What stands in the way
 
-1. **A returning zone saturates the stable peers' protocol threads for about ten seconds.** In the third run they ran for 70% of that time and waited for a core for 20%, beside handshakes and the compiler. All 1,300 workers are admitted within seconds, and everything waits in one order behind their refilling. Admitting about 128 a second is the next thing to try, in `Proposer.draft`.
-2. **A surge starts too many borrowers,** as above. Try it with commands that compute, and with one fixed order of arrival, before changing a rule.
+1. **A returning zone saturates the stable peers' protocol threads for about ten seconds.** In the third run they ran for 70% of that time and waited for a core for 20%, beside handshakes and the compiler. All 1,300 workers are admitted within seconds, and everything waits in one order behind their refilling. Admitting about 128 a second [gained little in the simulator](surges.md#a-returning-zone).
+2. **A surge starts too many borrowers,** as above. That was the draw, and [has since been limited](surges.md).
 3. **The protocol thread is half busy at any load,** and a start passes it six times or more. Its profile is flat: sockets and TLS take 20 to 25%, the codec about 8%, the gate for workers 5%, and rehearsed reads 4%. It is 26% busy at 120 starts a second, so most of that is the cost of waking with cold caches for one small message.
 4. **A peer that takes several shards back opens them in one turn,** which took 70 to 180 ms, and is then taken for silent. Two fifths of that was rebuilding the ring for each shard, which is gone. The rest should be spread over turns.
 5. **A job costs a start two more round trips and a commit,** which was 2 to 10 ms at the median.

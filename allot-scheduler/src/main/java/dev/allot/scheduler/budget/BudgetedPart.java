@@ -607,7 +607,8 @@ public final class BudgetedPart {
     Predicate<Backlog.Line> fits = line -> fit(line).peers() > 0 && width(line) <= settings.cap();
     lines = lines.stream().allMatch(fits) ? lines : lines.stream().filter(fits).toList();
     if (!lines.isEmpty()) {
-      pool.rushes().asks(lane, (lines.getFirst().tasks() - 1) * settings.shards().size(), loop.nowMs());
+      pool.rushes()
+          .asks(lane, (lines.getFirst().tasks() - 1) * settings.shards().size(), loop.nowMs());
     }
   }
 

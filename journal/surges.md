@@ -1,0 +1,76 @@
+# A surge fills an idle pool by doubling
+
+**Problem.** When sixty backlogs of sleeping commands reached 4,000 idle workers within 8 s, they held 49,800 of 32,000 slots, and the worst team was 27% off for minutes. An earlier commit had 39,400 and 6.8%. [That entry](where-the-time-goes.md) did not find why.
+
+`SurgeFigures` repeats that load in the simulator. An *order* fixes when each team arrives, and its tasks' lengths. The figures are for 100 workers. With 200, the peaks were the same, and one team held 10 to 11 shares.
+
+## It was the draw
+
+| Orders 1, 2 and 3, sleeping | Most slots held, of the pool's | Most that one team held, in shares |
+| --- | --- | --- |
+| e307ec09f | 2.03, 2.10, 2.10 | 9.7, 5.6, 9.8 |
+| 2e6dcc035 | 2.05, 2.10, 2.12 | 10.9, 5.9, 9.8 |
+
+The commits are alike, and the orders differ by twice. The simulator overcommits more than the real runs did. We guess that is because real workers launched slowly, which held the first comers back.
+
+## Why so many start
+
+1. **The first comers take the idle pool.** Two seconds in, a quarter of the teams have come, and each is rightly due many times its later share. [The rule for rushes](bugs/small-lanes-kept-their-first-grab.md) held a lane for only 1.2 s, and let it take all that workers offered, which an idle pool's workers do whenever a short task ends.
+2. **Later teams start beside them,** and slowing takes nothing from a sleeper.
+3. **Dues then stretch.** What sleepers [gain](charging-by-progress.md) is shared among the backlogs, so all rise toward the first comers, up to the limit of 1.9 times the slots.
+
+Only a kill takes back a sleep, so the only cure is not to start it. By the lengths' distribution, a team that starts over about three times its due is more than 2% over in ten minutes. Some slots must therefore idle while the surge arrives.
+
+## Options
+
+These are the same three orders, over their first 16 to 24 s.
+
+| While backlogs keep coming, a new one may hold | Most slots held | One team, in shares |
+| --- | --- | --- |
+| As before | 2.05 to 2.12 | 5.9 to 10.9 |
+| A limit that offers too must respect, but only for its first 1.2 s | 1.87 to 2.14 | 6.5 to 8.6 |
+| Twice as much each 2.4 s, and all that is offered | 1.92 | 7.9 to 9.6 |
+| Twice as much each 1.2 s, offers included | 1.58 to 1.69 | 3.4 to 4.2 |
+| Twice as much each 2.4 s, offers included, by the arrivals that a peer sees itself | 1.24 to 1.40 | 1.9 to 3.0 |
+| **The same, with those in gossip too** | 1.25 to 1.37 | 1.9 to 2.1 |
+| One more sure share each 1.2 s from its own arrival | 1.21 to 1.33 | 2.1 to 2.3 |
+
+The last is "Try a limit that grows by one sure share at a time in a surge". It lost by reasoning alone: where a thousand lanes send bursts all day, it would hold every burst back. The chosen limit counts from the surge's beginning, so such a pool soon has none.
+
+**What failed.** The limit first held on a full pool too. Newcomers then slowed the first comers less, who ran up more debt, and a story of sixty small teams was 5.7% off. It now holds only while a tenth of the slots idle. On six seeds of that story the worst team is 1.9 to 7.2% off, where it was 1.4 to 4.2%. Its own seed gives 4.0%.
+
+## Ten minutes
+
+These are single runs of order 1. They judge the teams that are due ten slots.
+
+| | Median team; worst, off by | Slots held from 20 to 75 s | Slots in use in the first 20 s |
+| --- | --- | --- | --- |
+| Sleeping, before | 1.7; 15.3% | 2.00 | 91% |
+| **Sleeping, now** | 0.4; 0.6% | 1.23 | 82% |
+| **Computing, now** | 0.6; 0.9% | 1.03 | 82% |
+
+**Cost.** The pool idles for 1.8 s in all. Two lanes that come together on an idle pool no longer take offered slots far beyond their sure shares, for up to 1.8 s. A lone burst loses nothing.
+
+**Guard.** Of `swarm --shares` seeds 1 to 47, two fail: 3 and 44. That is too few seeds to show a small change in the rate. The four seeds of `MissedSharesTest.soTheyDoInEveryRun` now pass by chance, so it has a fifth that fails.
+
+## What is left
+
+- **A stretch does not fade.** If all backlogs only sleep, each stretch pays for itself. They still held 1.4 times the slots after ten minutes, and 1.9 before the change. Shares are right meanwhile, but workers have more commands to watch. We tried nothing for it.
+- A team that is alone for over 1.2 s still borrows the whole pool.
+- No real pool has run this.
+
+## A returning zone
+
+Two changes were tried, and neither is adopted. Both are in "Try pacing admissions, and opening shards one at a time", with `ReturnFigures`.
+
+That has 150 workers, and charges the stable peers 27 times for each worker's message and handshake, to stand for 4,000. A view costs 14 ms, and opening a shard 20. The costs are estimates, which leave the threads half busy before the return, as the real ones were. It has no compiler, and nobody waits for a core.
+
+| The 20 s after the return | p99; longest in ms, seed 1 | Seed 2 | Stable peers passed over |
+| --- | --- | --- | --- |
+| As it is | 1,186; 2,870 | 446; 737 | 1 |
+| One worker in each decree, which stands for 107 a second | 907; 1,627 | 431; 962 | 1 |
+| Shards open 20 ms apart | Not finished | 477; 743 | 0, on seed 2 |
+
+Neither comes near the target of 250 ms, and two seeds cannot tell so small a gain from chance.
+
+**Wrong guess: that the refilling comes first.** In the real run, the median acknowledgement rose from 19 to 359 ms in the very second in which the network healed, when only 49 workers had been admitted. In the first run's profile of that second, handshakes and the compiler had 2.3 times the protocol thread's CPU, and knocks were 9% of that thread. A proposer cannot pace any of those, and applicants that wait go on knocking. The next thing to try is to spread the removed workers' dialling.
