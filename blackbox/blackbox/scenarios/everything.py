@@ -25,6 +25,8 @@ FAULTS_S = 140
 # By then the first tasks are old enough to be waited for.
 RIPE_S = 76
 BRIEF_S, LONG_S = (0.5, 9.0), (20.0, 28.0)
+# Long enough for a removal on crowded cores, and within the wait for a task on several machines.
+REMOVED_S = (30.0, 36.0)
 # Until a peer has noticed that it is cut off, it may refuse nothing.
 NOTICED_S = 12
 
@@ -61,7 +63,7 @@ class _Havoc:
         silences = [self._stall, self._isolate, self._deafen]
         restarts = [self._crash, self._crash, self._reboot, self._empty_disk, self._old_disk]
         for peer in sheltered:
-            self._add(RIPE_S + rng.uniform(0, 12), LONG_S, rng.choice(silences[:2]), [peer])
+            self._add(RIPE_S + rng.uniform(0, 10), REMOVED_S, rng.choice(silences[:2]), [peer])
         if rng.random() < 0.5:
             self._add(rng.uniform(5, FAULTS_S - 20), BRIEF_S, self._outage, stable)
         for does in [self._empty_disk, self._old_disk] * 2:
@@ -73,7 +75,7 @@ class _Havoc:
             self._add(rng.uniform(2, FAULTS_S - 20), lengths_s, does, victims)
         for _ in range(24):
             at, peer = rng.uniform(8, FAULTS_S - 10), rng.choice(workers)
-            if peer in sheltered and at < RIPE_S + 40:
+            if peer in sheltered and at < RIPE_S + 48:
                 self._add(at, BRIEF_S, rng.choice(silences), [peer])
             else:
                 does = rng.choice([*silences, *restarts, self._crash, self._terminate])
