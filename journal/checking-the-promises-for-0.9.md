@@ -82,7 +82,9 @@ Each took for granted something that no earlier scenario had broken.
 | --- | --- |
 | `slots_not_exceeded`, `no_process_outlives`, `suspended_command_stands_still`, `second_start_needs_loss` | They know of several machines. |
 | `at_most_once` | It leaves out an attempt that "dropped out" before its command began. Two starts still fail it. |
-| `nothing_is_stopped_for_a_share` | A task may be suspended outside its command's life while it waits for the file store. |
+| `nothing_is_stopped_for_a_share` | A task may be suspended outside its command's life while it waits for the file store. Seed 9 showed that for a cancelled command's output too. |
+| `caps_hold` | A parked task holds no room under its cap (seed 10). |
+| `no_process_outlives` | A second kill can take the line that logs a thaw, so the 1.5 s before it are not judged (seed 11). |
 | `no_false_not_found` | The output of a lost attempt may be gone. |
 | `speeds_are_reported` | A peer that is stopped past its lease cannot log the freeze, even if it is not removed. |
 | `borrowers_keep_a_tenth`, `slowing_names_its_cause` | They excuse the time beside a rank, or a witness's lost attempt. No other scenario has those. |
@@ -95,4 +97,4 @@ Each took for granted something that no earlier scenario had broken.
 
 ## What the shorter manual had dropped
 
-Three facts that users would meet without warning are back: the growing pause of a task whose peers keep dying, that limited jobs stand still while their lane's first shard is away, and that a peer out of touch keeps its tasks frozen until it is stopped. The other cuts are details, or stand in `openapi.yaml`.
+Four facts that users would meet without warning are back: the growing pause of a task whose peers keep dying, that a task which waits for its peer leaves its lane's cap to others, that limited jobs stand still while their lane's first shard is away, and that a peer out of touch keeps its tasks frozen until it is stopped. The other cuts are details, or stand in `openapi.yaml`.

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
-from blackbox.history import ROUNDING_S, History, span
+from blackbox.history import POLLING_LAG_S, ROUNDING_S, History, span
 from blackbox.record import Call, Json
 from blackbox.tree import is_under
 
@@ -48,8 +48,22 @@ def slots_at_starts(history: History, runs: Iterable[Json]) -> Iterator[tuple[fl
     return _totals(
         (began, max(began, ended - ROUNDING_S), history.slots(task))
         for task in runs
-        for began, ended in [span(task)]
+        for began, ended in _unparked(history, task)
     )
+
+
+def _unparked(history: History, task: Json) -> Iterator[tuple[float, float]]:
+    """A run holds no slots from its peer's removal until it is thawed, unless it has several."""
+    (since, ended), result = span(task), task["result"]
+    is_kept = history.adopted_from(task) and "machines" not in history.request(task)
+    host = history.peer_hosts.get(result["peer"])
+    thaws = [until for _, until in history.pauses_of(task["id"], result["attempt"])]
+    for at in sorted(r.at for r in history.removals if r.host == host) if is_kept else []:
+        if since < at < ended + POLLING_LAG_S:
+            yield since, max(since, at - POLLING_LAG_S)
+            since = min([ended, *(thaw for thaw in thaws if thaw > at - POLLING_LAG_S)])
+    if since < ended or not is_kept:
+        yield since, ended
 
 
 def slot_seconds(history: History, lane: str, since: float, until: float) -> float:

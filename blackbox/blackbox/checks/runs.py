@@ -12,6 +12,7 @@ from blackbox.tasks import exit_code_of, is_witness
 
 # How long a signal, or the order to send one, may take.
 KILL_S = 2.0
+LOG_LAG_S = 1.5
 # Speeds are logged in millionths.
 SPEED_ROUNDING = 0.001
 
@@ -76,11 +77,10 @@ def no_process_outlives(history: History) -> Iterator[str]:
     deaths = history.marks("kill", "exit")
     for start in itertools.chain.from_iterable(history.starts.values()):
         resumed = [until - LOG_SKEW_S for _, until in history.pauses_of(start.id, start.attempt)]
-        silences = [
-            (m.at, min((at for at in resumed if at > m.at), default=math.inf))
-            for m in deaths
-            if m.data["host"] == start.host and m.at > start.at
-        ]
+        died = [m.at for m in deaths if m.data["host"] == start.host and m.at > start.at]
+        # A kill may take the last lines from the log.
+        resumed += [at - LOG_LAG_S for at in died[1:]]
+        silences = [(at, min((r for r in resumed if r > at), default=math.inf)) for at in died]
         if task := history.finished.get(start.id):
             seen = history.seen_finished(task)
             silences += [] if history.faults_before(seen + KILL_S) else [(seen, math.inf)]

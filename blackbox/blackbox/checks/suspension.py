@@ -33,10 +33,13 @@ def suspended_command_stands_still(history: History) -> Iterator[str]:
                 yield f"task {tick.id} used {used_s:.1f} s of CPU in a pause of {paused_s:.1f} s"
 
 
-def _is_outside(history: History, pause: Pause) -> bool:
-    """Whether it began before its command did, or after that had ended."""
-    life = history.lives.get((pause.id, pause.attempt))
-    return not life or not life[0].at < pause.since < life[-1].at
+def _awaits_the_store(history: History, pause: Pause) -> bool:
+    """It leaves its slots while it is slow to move its files, or the output of a killed command."""
+    task, life = history.finished.get(pause.id), history.lives.get((pause.id, pause.attempt))
+    if task and "collect" in history.request(task):
+        return not life or not life[0].at < pause.since < life[-1].at
+    cancels = (call for call in history.calls if call.path == f"/v1/tasks/{pause.id}/cancel")
+    return any(call.sent < pause.since for call in cancels)
 
 
 def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
@@ -47,10 +50,9 @@ def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
         return  # Until their first restart the peers run a release that made no such promise.
     troubles = history.faults_before(math.inf) + history.marks("fill")
     calm_until = min((mark.at for mark in troubles), default=math.inf)
-    # One that waits for the file store leaves its slots meanwhile.
-    storing = {id for id, stored in history.stored.items() if "collect" in stored.request}
+    storing = {pause.id for pause in history.pauses if _awaits_the_store(history, pause)}
     for pause in history.pauses:
-        if pause.since < calm_until and not (pause.id in storing and _is_outside(history, pause)):
+        if pause.since < calm_until and not _awaits_the_store(history, pause):
             yield f"task {pause.id} was suspended at {history.when(pause.since)}"
     for sighting in history.all_sightings:
         task = sighting.task
