@@ -129,6 +129,10 @@ Sending a trickle to workers with a direct link was timed alone in the simulator
 
 **Shares were worse, and the steady phase with them.** From the steady phase on, the worst team was 27.1% off, which fails the benchmark's check. After the surge the backlogs were charged for 49,800 slots of 32,000, against 39,400 in the first run, so far more sleeping borrowers had been started than there were slots. They were still 42,700 in the steady phase, when the worst team was 82% off, and workers' machines were busier than in the first run. Once those had ended, shares were within 1.8 and 2.8%. We did not find why the surge started more of them. The order in which the teams arrive is drawn anew in each run, and the run of half a day, with most of the same code, was within 2.9%.
 
+## The sixth question
+
+Does [the limit on a surge's first comers](surges.md) bring shares within 5% on 4,000 real workers, and what does it do to the waits? One machine cannot launch a surge of 32,000 commands in seconds, and a smaller cluster could not be set beside the two whole days above. So the cluster is the same, and the day ends ten minutes after the surge began.
+
 ## What stands in the way
 
 1. **A returning zone saturates the stable peers' protocol threads for about ten seconds.** In the third run they ran for 70% of that time and waited for a core for 20%, beside handshakes and the compiler. All 1,300 workers are admitted within seconds, and everything waits in one order behind their refilling. Admitting about 128 a second [gained little in the simulator](surges.md#a-returning-zone).
