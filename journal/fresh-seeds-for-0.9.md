@@ -29,3 +29,7 @@ In seed 706094 a shard granted two tasks just after a power cut, while its date 
 | Bound the difference of dates by that age and a minute | Chosen. The claim stores one more number. A jump of the date now costs a minute at most, and the bound never denies a wait. |
 
 A date that jumps back still makes a long run look young, so that it is not waited for, and runs again elsewhere.
+
+## The smaller swarms
+
+On `152c70ba6`, `RestoreSwarmTest` passed seeds 700,000 to 700,400, and `KeptResultsSwarmTest` its first 300. `JobModelTest` passed seeds 700,000 to 700,600 at level 7, and all but 700173 at level 6. There one request extended a job and sent the same name to a second lane, which makes them siblings. The rerun of a follower of the first job's items was then refused, as the name meant two jobs. It is left open with an expected failure, since level 7 has no siblings and the refusal loses nothing.

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs of one name in several lanes. */
 @AtLevel6
@@ -153,6 +154,20 @@ class SiblingStoriesTest {
 
     assertThat(answers).map(Submission::status).containsOnly(Submission.Status.REFUSED);
     assertThat(wide.jobs("nightly")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("the rerun takes the name for that of both jobs, and is refused")
+  void aFollowerOfItemsIsRerunAfterItsSourceHasGainedASibling() {
+    TaskRequest source = inJob("a", "nightly").withKey("nightly:0");
+    stage.submit(List.of(source.toBuilder().sleepMs(5_000L).timeLimitMs(100L).build()));
+    stage.submit(
+        List.of(inJob("a", "report").toBuilder().key("report:0").afterEach("nightly").build()));
+    stage.world.runForMs(2_000);
+    stage.submit(List.of(source.withKey("nightly:1"), inJob("b", "nightly")));
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.rerun("a", "report").tasks()).isEqualTo(1);
   }
 
   private void whileFull(List<TaskRequest> tasks) {
