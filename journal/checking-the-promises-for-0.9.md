@@ -1,6 +1,6 @@
 # Checking the promises for 0.9.0
 
-A model tester who wrote none of the code listed what the requirements and the manual promise, with the fine print that had been cut from the manual. It recorded what clients sent and got back while real peers failed under load, and checked each record against that list. It found no loss and no double run. It found one wrong charge, which is mended, and one misleading report, which is open.
+A model tester who wrote none of the code listed what the requirements and the manual promise, with the fine print that had been cut from the manual. It recorded what clients sent and got back while real peers failed under load, and checked each record against that list. It found no loss and no double run. It found a wrong result and a wrong charge, which are mended, and one misleading report, which is open.
 
 [The storm of 0.7.0](checking-the-promises-for-0.7.md) was a script outside the repo, so nobody could repeat it. This one is a scenario of the black box:
 
@@ -58,7 +58,15 @@ The 14 new checks have 23 planted violations in `blackbox/tests/stories`, beside
 
 ## Results
 
-Seven runs of seeds 1 to 5 came before the mend below, while the timetable and the checks were still changing. Seeds 6 and 7 passed after it. The host's load was 100 to 500, so no time here is a benchmark.
+Seven runs of seeds 1 to 5 came before the mend below, while the timetable and the checks were still changing. Seeds 6 to 12, 14 and 15 came after it. Seeds 9, 10 and 11 each failed an older check that was wrong, as listed below, and seed 12 found the lost rank. In seed 20 of `everything-then-shares`, the shares were within 0.1%. The host's load was 100 to 500, so no time here is a benchmark.
+
+## A rank was lost after its task had outlasted a cut
+
+In seed 12, the two machines of a task were cut off for 33 and 31 s, with 36 s in all between them. Both were removed and adopted, and both ranks went on. But 58 s after the cut had begun, the second rank was killed, and `srun` said that it had lost the connection. The script overlooked that, so its result counted with part of its work undone.
+
+A rank's stream gave up after 60 s of silence, like that of `allot exec`. TCP doubles its pause before each resend, so a connection can stay silent for twice as long as the cut. That is my reading of the times, as I took no packet trace. The earlier trials' cuts of 27 and 35 s must have been lucky, and the simulator has no such streams.
+
+Both ends of a rank's stream now wait three minutes. They need no short limit, as the pool ends the attempt when it loses a member. No limit at all would leave a cut between two live members to TCP's own, of about 15 minutes. `ExecSessionTest` fails without the change, and tests only the member's end.
 
 ## A stall was charged to commands that collect files
 

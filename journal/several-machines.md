@@ -29,7 +29,7 @@ All members are charged for as long as the first ran. So a sleep is charged exac
 
 A single task is parked: its escrow and permits return, and it waits for up to five minutes. A gang is not, for two reasons. Its live members still hold allowance, so parking would first need each to confirm that it is frozen, with a round number on every message against late copies. And those members keep their machines idle meanwhile.
 
-So the claim stays as it is for at most 30 s after the removal, and an heir takes the member's place in it. With 10 s of grace and the removal of a second silent member, the escrow is back within 55 s. The owner tops up no silent run, and a gang gets only 10 s ahead, so all members stand still before the removal with no message at all. The price is that a gang outlasts a cut of 45 s, and not one of five minutes. The streams of its ranks would end after 60 s anyway.
+So the claim stays as it is for at most 30 s after the removal, and an heir takes the member's place in it. With 10 s of grace and the removal of a second silent member, the escrow is back within 55 s. The owner tops up no silent run, and a gang gets only 10 s ahead, so all members stand still before the removal with no message at all. The price is that a gang outlasts a cut of 45 s, and not one of five minutes.
 
 **A wrong guess.** I thought that such an adoption need move nothing in the ledger. Four of the first 130 seeds showed a paused member that had run past its part. It now escrows the past use, as for a single task.
 

@@ -82,7 +82,7 @@ public final class ExecSession extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void ping() {
-    if (++silentPings > MOST_SILENT_PINGS) {
+    if (++silentPings > (isRank ? RankLink.MOST_SILENT_PINGS : MOST_SILENT_PINGS)) {
       var _ = channel.close();
     } else if (channel.isWritable()) {
       send(ExecFrame.of(Kind.PING));

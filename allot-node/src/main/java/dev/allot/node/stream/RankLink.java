@@ -39,6 +39,12 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   private static final long REDIAL_MS = 500;
 
+  /**
+   * A task outlasts a cut of 45 s, and TCP's pause before it resends has by then grown as long
+   * again. Whether a machine is lost is for the pool to say.
+   */
+  static final long MOST_SILENT_PINGS = Duration.ofMinutes(3).dividedBy(ExecFrame.PING_PERIOD);
+
   private final Crew.Mate mate;
   private final EnteredCommand.Listener listener;
   private final Function<Address, CompletableFuture<Channel>> dialer;
@@ -122,7 +128,7 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   private void ping(Channel secured) {
     silentPings = secured.config().isAutoRead() ? silentPings + 1 : 0;
-    if (silentPings > ExecFrame.LONGEST_SILENCE.dividedBy(ExecFrame.PING_PERIOD)) {
+    if (silentPings > MOST_SILENT_PINGS) {
       var _ = secured.close();
     } else {
       send(ExecFrame.of(Kind.PING));
