@@ -47,11 +47,12 @@ These are single runs of order 1. They judge the teams that are due ten slots.
 | --- | --- | --- | --- |
 | Sleeping, before | 1.7; 15.3% | 2.00 | 91% |
 | **Sleeping, now** | 0.4; 0.6% | 1.23 | 82% |
+| Computing, before | 0.9; 3.3% | 1.56 | 91% |
 | **Computing, now** | 0.6; 0.9% | 1.03 | 82% |
 
 **Cost.** The pool idles for 1.8 s in all. Two lanes that come together on an idle pool no longer take offered slots far beyond their sure shares, for up to 1.8 s. A lone burst loses nothing.
 
-**Guard.** Of `swarm --shares` seeds 1 to 47, two fail: 3 and 44. That is too few seeds to show a small change in the rate. The four seeds of `MissedSharesTest.soTheyDoInEveryRun` now pass by chance, so it has a fifth that fails.
+**Guard.** Of `swarm --shares` seeds 1 to 47, two fail. Seed 3 failed in the same way before, and 44 is a known miss. The others were not run on the earlier code. These are too few to show a small change in the rate. The four seeds of `MissedSharesTest.soTheyDoInEveryRun` now pass by chance, so it has a fifth that fails.
 
 ## What is left
 
