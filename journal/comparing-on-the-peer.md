@@ -45,3 +45,13 @@ Each has an expected failure in `test_changed_modules.py`.
 
 - **A library's object counts only by its class,** but for arrays and the standard library's values. Hashing its pickle was rejected by reasoning: pickles differ between processes by addresses, padding and inner caches, so sound programs would fail after their work.
 - **A function can tell that it found its cache empty,** as `is_first()` does. Both sides end in one state, and it has the shape of a lazy set-up, which must run again on a peer. Only refusing every cache would end this.
+
+## A trial by someone else
+
+A tester ran 75 small programs on three real peers, and compared their values with a local run's and with what 0.8.0's client gave.
+
+- **Mended wrong answers.** A cache of `functools` was not seen behind `staticmethod`, `classmethod` or a decorator that uses `wraps`. NumPy's integers counted only by their class, and a compiled pattern only by the 200 characters of its `repr`.
+- **A mended slowdown.** The peer unpacked the caller's hashes during a chunk's first call, so that call looked slow and ended the chunk. With a memo of 200,000 entries, a `map` of 2,000 calls became 1,274 tasks, and had not ended after 90 s on three crowded cores. They are now unpacked as the call loads. Such a map then took 33 tasks and 6.7 s, against 1.3 s with 0.8.0's client.
+- **Open wrong answers,** each with an expected failure: a dict that differs only in its order, and an entry that the call itself evicts.
+- **Sound programs that 0.8.0 ran are refused** if the script has tried their function first, and a cache holds a time of loading, a temporary folder, a scratch array, a list made from a set, or a model that notes its last input. `fresh_modules` lets them through. A table of indices made from a set, which gave 0.8.0 a wrong answer, is rightly refused.
+- **An initializer's value wins in silence** if the script sets the same global to another value later, as in a local pool that spawns.

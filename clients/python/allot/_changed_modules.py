@@ -15,8 +15,8 @@ from typing import Any, NamedTuple
 
 from allot._cache_misuse import may_read_empty, uses_in
 from allot._caches import HOOK, Function, writes_in
-from allot._comparison import WAY_OUT, Expected, Hasher, name_of, value_at
-from allot._digest import CACHED, Digester, FieldPath, fields_of
+from allot._comparison import WAY_OUT, Expected, Hasher, cache_behind, name_of, value_at
+from allot._digest import Digester, FieldPath, fields_of
 from allot._generators import Generators
 from allot._imported import Home, namespace_of, nodes_of, own_modules
 from allot._module_state import changes, globals_of, imported
@@ -98,7 +98,7 @@ def refuse_changes(reach: Generators, named: Iterable[str], set_up: SetUp) -> Ex
 def _expect_cache(module: str, path: FieldPath, reach: Generators, expected: Expected) -> None:
     name, writes = path[-1], writes_in(*_program())
     expected.depths.update({n: d for n, d in writes.depths.items() if n not in writes.others})
-    if type(_holders(module, path)[-1]) is CACHED:
+    if cache_behind(_holders(module, path)[-1]):
         expected.depths[name] = 1
     value = value_at(module, path, is_own_module)
     digest = Digester(is_own_module, module).of(value), dict(expected.depths)
@@ -141,7 +141,8 @@ def _filled_by_functools(module: str, name: str) -> Iterator[FieldPath]:
     value = namespace_of(module).get(name)
     members = fields_of(value, is_own_module) if issubclass(type(value), type) else None
     for path, each in ((name,), value), *(((name, n), v) for n, v in (members or {}).items()):
-        if type(each) is CACHED and is_own_module(str(each.__module__)) and each.cache_info()[3]:
+        cached = cache_behind(each)
+        if cached and is_own_module(str(cached.__module__)) and cached.cache_info().currsize:
             yield path
 
 
@@ -165,7 +166,7 @@ def _is_cache(module: str, path: FieldPath, reach: Generators) -> bool:
     """Only code that the call runs too fills it. With no script to read, only hooks count."""
     name, files = path[-1], list(map(_file_of, own_modules()))
     *owners, value = _holders(module, path)
-    if type(value) is CACHED and not changes(module, path[0]).count(path):
+    if cache_behind(value) and not changes(module, path[0]).count(path):
         # As by `settings().rate = 5`.
         return not uses_in(_script(), ()).is_changed(name, [name])
     writes = writes_in(_script(), tuple(_tree_of(each) for each in files if _has(each, name)))

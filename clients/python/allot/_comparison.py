@@ -7,9 +7,11 @@ Its text and that of `_digest` go with a call that needs them, as `_program` doe
 import gc
 import hashlib
 import os
+import re
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from allot._digest import CACHED, Digester, FieldPath, content_of, differences, fields_of
@@ -21,6 +23,7 @@ _ATOMS = frozenset((type(None), bool, int, float, complex, str, bytes))
 # The standard library's values, of which `repr` shows everything.
 _VALUE_MODULES = frozenset(("datetime", "decimal", "fractions", "pathlib", "uuid", "re"))
 _DEEPEST_HASHED = 40
+_MOST_DECORATORS = 20
 _LARGE_MEMO = 1000
 # The hashes of a cache's parts, by those of their places.
 Parts = dict[bytes, bytes]
@@ -44,7 +47,21 @@ def value_at(module: str, path: FieldPath, is_own: Callable[[str], bool]) -> Any
     value = vars(sys.modules[module]).get(path[0]) if module in sys.modules else None
     for name in path[1:]:
         value = (fields_of(value, is_own) or {}).get(name)
-    return memo_of(value) if type(value) is CACHED else value
+    return memo_of(cached) if (cached := cache_behind(value)) else value
+
+
+def cache_behind(value: Any) -> Any:
+    """That of `functools`, if the value is one or decorates one."""
+    for _ in range(_MOST_DECORATORS):
+        if type(value) is CACHED:
+            return value
+        if type(value) in (staticmethod, classmethod):
+            value = value.__func__
+        elif type(value) is FunctionType:
+            value = vars(value).get("__wrapped__")
+        else:
+            break
+    return None
 
 
 def memo_of(cached: Any) -> dict[Any, Any]:
@@ -94,6 +111,11 @@ class Hasher:
         kind = type(value)
         if kind in _ATOMS:
             return self._hash(kind.__name__, hex(value) if kind is int else value)
+        if kind is re.Pattern:
+            # Its `repr` is cut short.
+            return self._hash(value.pattern, value.flags)
+        if issubclass(kind, getattr(sys.modules.get("numpy"), "generic", ())):
+            return self._hash(kind.__name__, str(value))
         if str(kind.__module__).partition(".")[0] in _VALUE_MODULES:
             return self._hash(value)
         if id(value) in self._open or len(self._open) > _DEEPEST_HASHED:
@@ -106,7 +128,7 @@ class Hasher:
 
     def _of_object(self, value: Any, place: bytes) -> bytes:
         kind = type(value)
-        if issubclass(kind, (type, type(value_at))):
+        if issubclass(kind, (type, FunctionType)):
             self._is_opaque |= "<" in value.__qualname__
             return self._hash(value.__qualname__)
         if kind.__name__ == "ndarray" and value.dtype.hasobject:
@@ -145,7 +167,11 @@ class Comparison:
         self._imported: dict[tuple[str, FieldPath], Parts] = {}
         self._known: dict[tuple[str, FieldPath], dict[object, object]] = {}
         self._ends: dict[tuple[str, FieldPath], object] = {}
-        self._theirs: dict[tuple[str, FieldPath], Parts] = {}
+        # A large memo would make the first call look slow, and so end its chunk.
+        self._theirs = {
+            at: {packed[n : n + 8]: packed[n + 8 : n + 16] for n in range(0, len(packed), 16)}
+            for at, (packed, _) in self._caches.items()
+        }
         self._digests: dict[tuple[str, str], object] = {}
         self._modules = {module for module, _ in (*self._caches, *self._expected.changes)}
         for module in self._modules & sys.modules.keys():
@@ -229,12 +255,9 @@ class Comparison:
                 )
 
     def after_call(self) -> str | None:
-        for at, (packed, may_read_empty) in list(self._caches.items()):
+        for at, (_, may_read_empty) in list(self._caches.items()):
             if at not in self._imported or self._has_no_new_entry(at):
                 continue
-            if at not in self._theirs:
-                pairs = range(0, len(packed), 16)
-                self._theirs[at] = {packed[n : n + 8]: packed[n + 8 : n + 16] for n in pairs}
             theirs, empty = self._theirs[at], self._imported[at]
             ours = self._parts(at, self._known.setdefault(at, {}))
             filled = {place: part for place, part in ours.items() if part != empty.get(place)}

@@ -415,6 +415,84 @@ class ChangedModulesTest(unittest.TestCase):
         """
         self.assert_verdicts("sent", "import m; m.work(0); verdict(m.work, 1, 0, 3)", m=module)
 
+    def test_a_cache_is_compared_behind_other_decorators(self) -> None:
+        module = """
+            import functools, pathlib
+            FILE = pathlib.Path(__file__).with_name("data")
+            def logged(inner): return functools.wraps(inner)(lambda: inner())
+            @logged
+            @functools.cache
+            def wrapped(): return FILE.read_text()
+            class Static:
+                @staticmethod
+                @functools.cache
+                def get(): return FILE.read_text()
+            class OfClass:
+                @classmethod
+                @functools.lru_cache
+                def get(cls): return FILE.read_text()
+        """
+        script = """
+            import m
+            calls = lambda: m.wrapped(), lambda: m.Static.get(), lambda: m.OfClass.get()
+            m.FILE.write_text("a"), [call() for call in calls], [*map(verdict, calls)]
+            m.FILE.write_text("b"), [*map(verdict, calls)]
+        """
+        self.assert_verdicts(
+            "sent sent sent m.wrapped m.Static.get m.OfClass.get", script, m=module
+        )
+
+    def test_a_cached_pattern_is_compared_to_its_end(self) -> None:
+        module = """
+            import functools, pathlib, re
+            FILE = pathlib.Path(__file__).with_name("data")
+            @functools.cache
+            def words(): return re.compile("word|" * 50 + FILE.read_text())
+        """
+        script = """
+            import m
+            m.FILE.write_text("a"), m.words(), verdict(m.words)
+            m.FILE.write_text("b"), verdict(m.words)
+        """
+        self.assert_verdicts("sent m.words", script, m=module)
+
+    def test_a_cached_number_of_numpy_is_compared(self) -> None:
+        module = """
+            import functools, pathlib, numpy
+            FILE = pathlib.Path(__file__).with_name("data")
+            @functools.cache
+            def rate(): return numpy.int64(FILE.read_text())
+        """
+        script = """
+            import m
+            m.FILE.write_text("1"), m.rate(), verdict(m.rate)
+            m.FILE.write_text("2"), verdict(m.rate)
+        """
+        self.assert_verdicts("sent m.rate", script, m=module)
+
+    @unittest.expectedFailure  # It is compared only after the call.
+    def test_a_cache_is_refused_if_an_entry_differed_until_it_was_evicted(self) -> None:
+        module = """
+            import functools, pathlib
+            FILE = pathlib.Path(__file__).with_name("data")
+            @functools.lru_cache(1)
+            def text(key): return FILE.read_text()
+            def work(): return text(1), text(2)
+        """
+        script = "import m; m.FILE.write_text('a'), m.text(1), m.FILE.write_text('b')\n"
+        self.assert_verdicts("m.text", script + "verdict(m.work)", m=module)
+
+    @unittest.expectedFailure  # One that is built from a set rightly differs in that.
+    def test_a_cached_dict_is_refused_if_its_order_differs(self) -> None:
+        module = """
+            import functools, pathlib
+            FILE = pathlib.Path(__file__).with_name("data")
+            @functools.cache
+            def columns(): return dict.fromkeys(FILE.read_text())
+        """
+        script = "import m; m.FILE.write_text('ab'), m.columns(), m.FILE.write_text('ba')\n"
+        self.assert_verdicts("m.columns", script + "verdict(m.columns)", m=module)
+
     @unittest.expectedFailure  # A library's objects have no content that two processes share.
     def test_a_cache_is_refused_if_a_librarys_object_in_it_differs(self) -> None:
         module = """
