@@ -33,3 +33,7 @@ A date that jumps back still makes a long run look young, so that it is not wait
 ## The smaller swarms
 
 On `152c70ba6`, `RestoreSwarmTest` passed seeds 700,000 to 700,400, and `KeptResultsSwarmTest` its first 300. `JobModelTest` passed seeds 700,000 to 700,600 at level 7, and all but 700173 at level 6. There one request extended a job and sent the same name to a second lane, which makes them siblings. The rerun of a follower of the first job's items was then refused, as the name meant two jobs. It is left open with an expected failure, since level 7 has no siblings and the refusal loses nothing.
+
+## A listing that outlived its reader
+
+Seed 711031 failed with "a listing lacks" three results, just after two of their shard's three disks had been wiped. The first guess was a stand-in that had taken its part of the history for the whole. But the copy was whole, and the results had expired. The swarm had stopped its reader and then cut the retention to 81 s, and a page that was already on its way was still judged as if nothing could expire. A stopped reader now drops that page, as was meant.

@@ -61,8 +61,10 @@ final class ListingReader {
     }
   }
 
+  /** A page that is on its way may be read after results have begun to expire. */
   void stop() {
     stopped = true;
+    currentCall++;
   }
 
   private void readLater(Listing listing) {
