@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from blackbox.history import History
 from blackbox.record import Mark
+from blackbox.tasks import is_witness
 
 # Until a peer has noticed that it is cut off, it may answer `unknown` in place of `refused`.
 NOTICE_S = 5.0
@@ -62,10 +63,11 @@ def no_false_not_found(history: History) -> Iterator[str]:
     for call in history.calls:
         # A team is told nothing of other teams' tasks.
         is_admin = not call.actor.startswith("team")
-        # `output_is_whole` judges whether an attempt's output may be gone.
-        not_found = call.status == 404 and "output of attempt" not in str(call.reply)
-        if not_found and call.path.startswith("/v1/tasks/") and is_admin:
+        if call.status == 404 and call.path.startswith("/v1/tasks/") and is_admin:
             stored = history.stored.get(call.path.split("/")[3])
+            # `output_is_whole` judges whether a witness's output may be gone.
+            if stored and is_witness(stored.request) and "output of attempt" in str(call.reply):
+                continue
             if stored and stored.call.answered < call.sent:
                 yield f"{history.cite(call)} gave 404, after {history.cite(stored.call)} stored it"
 

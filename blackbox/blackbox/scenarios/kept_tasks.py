@@ -203,7 +203,8 @@ def _roll_when_full(stage: Stage, most_s: int) -> None:
     stage.await_reports(ids, "start")
 
     since = now()
-    done = operate(stage, stage.pool.peers, "restart", "--all", probes=False)
+    # It may go on past its time, so that a slow roll is timed.
+    done = operate(stage, stage.pool.peers, "restart", "--all", probes=False, limit_s=1.5 * most_s)
     stage.require("restarts", done.returncode == 0, f"the roll succeeds: {done.stderr}")
     stage.limit("restarts", "the roll took", now() - since, most_s)
     mark.touch()

@@ -11,8 +11,7 @@ from blackbox.scenarios.stage import Stage, scenario
 from blackbox.timing import now
 
 RESTART_CODE = 76
-# Above the longest time that a scenario allows a roll, so that a slow one is timed.
-COMMAND_LIMIT_S = 900
+COMMAND_LIMIT_S = 400
 
 
 def begin_full(stage: Stage, stable: int, orderly: bool = True) -> None:
@@ -40,14 +39,19 @@ def _probe(stage: Stage) -> None:
 
 
 def operate(
-    stage: Stage, peers: list[Peer], *command: str, broken: Sequence[Peer] = (), probes: bool = True
+    stage: Stage,
+    peers: list[Peer],
+    *command: str,
+    broken: Sequence[Peer] = (),
+    probes: bool = True,
+    limit_s: float = COMMAND_LIMIT_S,
 ) -> subprocess.CompletedProcess[str]:
     """Runs a command that stops `peers`, and is the service manager of those that have one."""
     for peer in peers:
         peer.may_exit = True
         stage.recorder.mark("leave", host=peer.host)
     with ThreadPoolExecutor() as threads:
-        done = threads.submit(stage.pool.allot, *command, timeout_s=COMMAND_LIMIT_S)
+        done = threads.submit(stage.pool.allot, *command, timeout_s=limit_s)
         while not done.done():
             for peer in peers:
                 if peer.exit_code() == RESTART_CODE and peer not in broken:

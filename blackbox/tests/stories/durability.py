@@ -41,6 +41,12 @@ def stored_and_not_found(s: Sample) -> None:
     s.call(5, "GET /v1/tasks/t1", {"error": {}}, status=404)
 
 
+@breaks("no_false_not_found")
+def plain_commands_output_is_gone(s: Sample) -> None:
+    gone = {"error": {"message": "the output of attempt 1 has expired, or is gone with its peer"}}
+    s.call(5, "GET /v1/tasks/t1/output", gone, status=404)
+
+
 @breaks("expiry_is_on_time")
 def result_goes_early(s: Sample) -> None:
     s.age(21)
