@@ -47,7 +47,7 @@ class TaskEndTest {
   @Nested
   class WithNoIsolation extends RunnerCase {
     @Test
-    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResultButOnlyByItsFirstMachine() {
+    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResultButOnlyByItsFirstMachine() throws InterruptedException {
       List<String> kept = new CopyOnWriteArrayList<>();
       var source = new AtomicReference<EndedStream.Source>();
       peer.runner.useFileStore(
@@ -74,7 +74,14 @@ class TaskEndTest {
       Runner.Launch member =
           TestRunner.launch(TestRunner.shell("a", "false").toBuilder().retries(1).build(), null)
               .among(new Crew(1, List.of(mate, mate)));
-      peer.start(member).exit().join();
+      TestRunner.Started idle = peer.start(member);
+      TestRunner.await(
+          () ->
+              ProcessHandle.current()
+                  .descendants()
+                  .anyMatch(each -> each.info().command().orElse("").endsWith("/allot-member")));
+      idle.run().kill();
+      idle.exit().join();
       assertThat(kept).containsExactly("failed", "");
     }
 
