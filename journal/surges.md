@@ -58,7 +58,7 @@ These are single runs of order 1. They judge the teams that are due ten slots.
 
 - **A stretch does not fade.** If all backlogs only sleep, each stretch pays for itself. They still held 1.4 times the slots after ten minutes, and 1.9 before the change. Shares are right meanwhile, but workers have more commands to watch. We tried nothing for it.
 - A team that is alone for over 1.2 s still borrows the whole pool.
-- No real pool has run this.
+- **A run on 4,000 real workers [did not bear these figures out](where-the-time-goes.md#the-sixth-question).**
 
 ## A returning zone
 

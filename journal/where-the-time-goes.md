@@ -133,10 +133,26 @@ Sending a trickle to workers with a direct link was timed alone in the simulator
 
 Does [the limit on a surge's first comers](surges.md) bring shares within 5% on 4,000 real workers, and what does it do to the waits? One machine cannot launch a surge of 32,000 commands in seconds, and a smaller cluster could not be set beside the two whole days above. So the cluster is the same, and the day ends ten minutes after the surge began.
 
+One run of 184c12aa3 cost 145 core-hours. Each of 612,076 tasks got one right result. It had no profiler and no probe of bare round trips, and the zone came back 3.5 s into its phase. The hosts of two stable machines withheld 10 and 17% of their CPU in the steady phase.
+
+| Phase | Median; p99 in ms, last run | Now | Slots held, last run; now | The worst team is off by, last run; now | Stable machines: computing, in the kernel, disk, idle | Their protocol thread: running; waiting for a core | Worker machines: computing, in the kernel, idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle | 29; 106 | 31; 133 | | | 10, 15, 3, 71% | 27; 2% | 7, 5, 88% |
+| Surge | 315; 2,894 | 236; **4,424** | 22,700; 27,800 | 710; 470% | 40, 26, 2, 31% | 74; 11% | 52, 31, 15% |
+| The next 55 s | 119; 2,389 | 82; 1,743 | 49,800; **50,600** | 248; 103% | | | |
+| Steady | 34; 262 | 32; 213 | 42,700; 41,900 | 82; 14% | 15, 28, 4, 53% | 48; 8% | 29, 21, 49% |
+| Churn | 26; 164 | 23; 171 | 34,600; 32,600 | 10.5; 2.2% | 13, 24, 5, 60% | 39; 5% | 14, 13, 72% |
+| Cut | 29; 303 | 21; 197 | | | 12, 20, 4, 63% | 37; 3% | 14, 12, 74% |
+| Return | 41; 3,836 | 38; **5,054** | | | 23, 26, 3, 47% | 46; 11% | 18, 16, 64% |
+
+**The answer is no.** The worst team was 29.8% off over the ten minutes from the surge, and 6.3% over the nine from the steady phase. The two whole days had 6.8 and 27.1% from that phase on, over 14 minutes, so this run is within what the draw gives.
+
+The simulator had predicted 1.2 times the slots and two shares for a first comer. The real pool held 1.58 times its slots, as before, and one team had 5.7 shares in the surge. We did not trace the difference. Our guess is that real clients take many seconds to send their backlogs, so that a lane's demand passes twice its sure share late, and that rushes then lie too far apart to count as one surge. The limit stays for what it gains in the simulator, where the orders of arrival are paired.
+
 ## What stands in the way
 
 1. **A returning zone saturates the stable peers' protocol threads for about ten seconds.** In the third run they ran for 70% of that time and waited for a core for 20%, beside handshakes and the compiler. All 1,300 workers are admitted within seconds, and everything waits in one order behind their refilling. Admitting about 128 a second [gained little in the simulator](surges.md#a-returning-zone).
-2. **A surge starts too many borrowers,** as above. That was the draw, and [has since been limited](surges.md).
+2. **A surge starts too many borrowers,** as above. [A limit on first comers](surges.md) ends that in the simulator, and not on real machines. Give `SurgeFigures` the real clients' pace of sending first.
 3. **The protocol thread is half busy at any load,** and a start passes it six times or more. Its profile is flat: sockets and TLS take 20 to 25%, the codec about 8%, the gate for workers 5%, and rehearsed reads 4%. It is 26% busy at 120 starts a second, so most of that is the cost of waking with cold caches for one small message.
 4. **A peer that takes several shards back opens them in one turn,** which took 70 to 180 ms, and is then taken for silent. Two fifths of that was rebuilding the ring for each shard, which is gone. The rest should be spread over turns.
 5. **A job costs a start two more round trips and a commit,** which was 2 to 10 ms at the median.

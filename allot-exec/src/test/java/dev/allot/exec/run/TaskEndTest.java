@@ -47,7 +47,8 @@ class TaskEndTest {
   @Nested
   class WithNoIsolation extends RunnerCase {
     @Test
-    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResultButOnlyByItsFirstMachine() throws InterruptedException {
+    void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResultButOnlyByItsFirstMachine()
+        throws InterruptedException {
       List<String> kept = new CopyOnWriteArrayList<>();
       var source = new AtomicReference<EndedStream.Source>();
       peer.runner.useFileStore(
