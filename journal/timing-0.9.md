@@ -1,0 +1,37 @@
+# Timing 0.9.0
+
+`./allot bench workloads/NAME.json --json` ran uncut on virtual machines with 32 AMD EPYC cores, which ran nothing else. Their hosts had other tenants. The last 90 s of `main-job` count, and the last 40 s of `short-tasks`. Such windows are too short for the judge's verdict on shares. Every run is here, in order.
+
+The build was 0531d5298, which has [the limit on first comers](surges.md). Later commits were not timed. [Real commands](young-peers-rate.md) were timed apart.
+
+## Beside 0.8.0
+
+The two builds ran in turn, three times each, with no warm-up. No run had a violation, a lost task, a second result, a double charge, a repeated start or a removed peer.
+
+| | 03058b86 (0.8.0) | 0531d5298 |
+| --- | --- | --- |
+| **`main-job`**: median start wait, ms | 7.1, 6.1, 6.0 | 6.5, 6.3, 6.4 |
+| Its p99 | 30.7, 16.0, 13.6 | 14.2, 12.9, 12.5 |
+| The longest | 148, 51, 60 | 54, 17, 20 |
+| Slots busy, % | 99.9 in each | 99.9 in each |
+| The worst share error, % | -1.9, -2.4, -2.3 | -2.9, +0.9, -3.0 |
+| That lane's due, in slots | 19, 10, 9 | 28, 16, 9 |
+| Among lanes due 20 slots, % | 1.1, 2.2, 1.3 | 2.9, 0.6, 0.8 |
+| CPU for a task, ms | 19.0, 18.6, 19.5 | 18.6, 18.5, 18.6 |
+| The median peer's memory, MB | 264, 258, 260 | 263, 265, 265 |
+| The largest peer's | 283, 286, 285 | 289, 280, 285 |
+| **`short-tasks`**: thousands a second | 79.7, 83.8, 88.9 | **69.5, 71.9, 72.2** |
+| CPU for a task, µs | 195, 183, 178 | **204, 200, 197** |
+| The worst share error, %, always of a lane due 20 slots | -8.8, +5.0, +4.6 | +5.6, -3.2, -3.8 |
+| Tasks that were never accepted, of 4 to 5 million | 0, 0, 0 | **51**, 0, **291** |
+| The median peer's memory, MB | 703, 745, 705 | **774, 783, 808** |
+| The largest peer's | 755, 792, 758 | 837, 826, 858 |
+| Seconds that the cores waited for the host, in both | 858, 389, 123 | 328, 169, 58 |
+
+**`short-tasks` is slower.** By medians it finishes 14% fewer tasks, each costs a tenth more CPU, and a peer has 11% more memory. The ranges do not overlap. [Four peers](young-peers-rate.md) had lost 5% while new and 15% after a minute, so eight are at the bad end of that. The host withheld more from 0.8.0 in every pair, so the true loss may be larger. It was 19% in the last pair, which was the quietest.
+
+**Two runs left some tasks unaccepted.** In both, the last submission that failed got `lane_full`, as its lane was sent tasks faster than the pool could store them. That is a refusal, and every accepted task has its result. We did not trace when it happened, or why resending did not get those tasks in.
+
+**`main-job` is level.** Its tail looks shorter, but the host's waits could explain that. In the two quieter pairs its median wait is 0.1 and 0.4 ms longer.
+
+This host was slower than [the one that timed 0.8.0](checks-of-0.8.md#what-the-fixes-cost). There 0.8.0 finished 93,000 to 103,000 short tasks a second, and had a median wait of 5.1 to 5.6 ms. So compare the two columns here, and not the two releases' manuals.
