@@ -163,7 +163,14 @@ public final class ViewCheck implements Observer {
   private static boolean wouldHaveGrownToFourOrEight(AgreedView before, AgreedView view) {
     int seats = before.voters().size();
     int claims = view.roster().stable().size() + view.stoppedVoters().size();
-    return view.voters().size() >= seats
+    // A draining peer's seat may lapse in the same view, and nobody need take that.
+    long drained =
+        before.voterIds().stream()
+            .filter(id -> !view.voterIds().contains(id))
+            .map(view::member)
+            .filter(peer -> peer != null && peer.state() == Member.State.DRAINING && !peer.stopping())
+            .count();
+    return view.voters().size() >= seats - drained
         && ((seats < 4 && claims >= 4) || (seats < 8 && claims >= 8));
   }
 
