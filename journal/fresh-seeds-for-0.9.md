@@ -36,4 +36,12 @@ On `152c70ba6`, `RestoreSwarmTest` passed seeds 700,000 to 700,400, and `KeptRes
 
 ## A listing that outlived its reader
 
-Seed 711031 failed with "a listing lacks" three results, just after two of their shard's three disks had been wiped. The first guess was a stand-in that had taken its part of the history for the whole. But the copy was whole, and the results had expired. The swarm had stopped its reader and then cut the retention to 81 s, and a page that was already on its way was still judged as if nothing could expire. A stopped reader now drops that page, as was meant.
+Seed 711031 failed with "a listing lacks" three results, just after two of their shard's three disks had been wiped. The first guess was a stand-in that had taken its part of the history for the whole. But the copy was whole, and the results had expired. The swarm had stopped its reader and then cut the retention to 81 s, and a page that was already on its way was still judged as if nothing could expire. A stopped reader now drops that page, as was meant. Seed 711783 was alike.
+
+## Two rules about seats in one view
+
+In seed 712042 one view admitted two peers while three were stopping and another drained. The newcomers took two stopping peers' seats, and the draining peer then gave up its own, as the others were a majority with one to spare. Each rule is meant, and four sound peers of five voters are better than the three of six before. But `ViewCheck` took it that a stopping suspect's seat had gone to another only if the number of seats had not fallen. It now leaves the seats of draining peers out of that count.
+
+## A new disk that no view had seen
+
+`ReplicationSwarmTest` and `FiveSeatsSwarmTest` ran with `-Dreplication.seeds=3000` on `152c70ba6`. In seed 939 of one test a shard waited for a wiped disk for ever, as no view had noted its replacement. That test ended there, and the others passed. The rig called a disk new only at its first start, even if it crashed before any view listed it. A real peer says so until it has been admitted, and now the rig's do too.

@@ -114,8 +114,8 @@ final class ReplicationRig implements Observer {
   }
 
   void start(Machine machine) {
-    boolean newDisk = !disks.containsKey(machine);
     long disk = disks.computeIfAbsent(machine, _ -> random.nextLong());
+    boolean newDisk = !views.hasListed(disk);
     RigHost host =
         machine.start(environment -> new RigHost(this, machine, disk, newDisk, environment));
     hosts.put(machine, host);

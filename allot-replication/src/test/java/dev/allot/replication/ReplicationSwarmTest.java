@@ -62,7 +62,7 @@ class ReplicationSwarmTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2763, 8311, 15396})
+  @ValueSource(longs = {939, 2763, 8311, 15396})
   void aSeedThatOnceFailedPasses(long seed) {
     weather(seed);
   }

@@ -9,8 +9,10 @@ import dev.allot.view.ShardAmendment;
 import dev.allot.view.ShardTable;
 import dev.allot.view.plan.ShardPlanner;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -29,6 +31,7 @@ final class Views {
   private final SortedMap<PeerId, Member> members = new TreeMap<>();
   private final Map<PeerId, RigHost> hosts = new TreeMap<>();
   private final List<ShardAmendment> proposals = new ArrayList<>();
+  private final Set<Long> listedDisks = new HashSet<>();
   private @Nullable FixedView view;
   private boolean deciding;
   private boolean unreliable;
@@ -41,6 +44,10 @@ final class Views {
 
   FixedView current() {
     return requireNonNull(view);
+  }
+
+  boolean hasListed(long disk) {
+    return listedDisks.contains(disk);
   }
 
   void setUnreliable(boolean unreliable) {
@@ -107,6 +114,7 @@ final class Views {
   private void publish(long epoch, ShardTable shards) {
     FixedView decided = new FixedView(epoch, new TreeMap<>(members), shards, level);
     view = decided;
+    members.values().forEach(member -> listedDisks.add(member.disk()));
     hosts.keySet().retainAll(members.keySet());
     hosts.values().forEach(host -> world.afterMicros(delayMicros(), () -> host.learn(decided)));
   }

@@ -168,7 +168,8 @@ public final class ViewCheck implements Observer {
         before.voterIds().stream()
             .filter(id -> !view.voterIds().contains(id))
             .map(view::member)
-            .filter(peer -> peer != null && peer.state() == Member.State.DRAINING && !peer.stopping())
+            .filter(
+                peer -> peer != null && peer.state() == Member.State.DRAINING && !peer.stopping())
             .count();
     return view.voters().size() >= seats - drained
         && ((seats < 4 && claims >= 4) || (seats < 8 && claims >= 8));
