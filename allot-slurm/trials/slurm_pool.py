@@ -19,6 +19,8 @@ lanes:
   brief: {weight: 1, time_limit: 8s}
   lab: {weight: 1, lanes: {genes: {weight: 1}}}
 """
+# For trials that need a killed peer's tasks lost, however long those have run.
+IMPATIENT_LANES = "lanes: {batch: {weight: 1, lost_after: 0}}"
 
 
 class SlurmTestCase(unittest.TestCase):

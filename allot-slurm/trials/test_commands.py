@@ -3,7 +3,7 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from slurm_pool import HERE, ROOT, SlurmTestCase
+from slurm_pool import HERE, IMPATIENT_LANES, ROOT, SlurmTestCase
 
 
 class LikeSlurm(SlurmTestCase):
@@ -121,8 +121,7 @@ class Endings(SlurmTestCase):
 
 
 class Outages(SlurmTestCase):
-    # Or a task that had run for five seconds would outlive its killed peer.
-    lanes = "lanes: {batch: {weight: 1, lost_after: 0}}"
+    lanes = IMPATIENT_LANES
 
     def test_shards_out_of_reach_give_errors_and_then_true_states(self) -> None:
         hang = "--wrap 'echo $ALLOT_TASK_ID; [ $SLURM_RESTART_COUNT ] || sleep 900'"
@@ -145,8 +144,7 @@ class Outages(SlurmTestCase):
 
 
 class Builds(SlurmTestCase):
-    # Or a task that had run for five seconds would outlive its killed peer.
-    lanes = "lanes: {batch: {weight: 1, lost_after: 0}}"
+    lanes = IMPATIENT_LANES
 
     def test_make_does_not_repeat_a_line_on_its_half_made_target(self) -> None:
         make = re.findall(r"(?m)^make -j.*", (ROOT / "examples/README.md").read_text())[0]

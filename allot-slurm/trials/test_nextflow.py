@@ -4,11 +4,12 @@ import json
 import os
 import subprocess
 
-from slurm_pool import HERE, SlurmTestCase
+from slurm_pool import HERE, IMPATIENT_LANES, SlurmTestCase
 
 
 class Nextflow(SlurmTestCase):
     up_options = "--peers 5 --slots 4"
+    lanes = IMPATIENT_LANES
 
     def test_a_failure_a_kill_for_memory_a_time_limit_and_a_dead_peer(self) -> None:
         opened = [f"--add-opens=java.base/java.{name}=ALL-UNNAMED" for name in ("lang", "util")]

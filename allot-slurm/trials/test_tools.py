@@ -10,7 +10,7 @@ import unittest
 from collections.abc import Iterable
 from pathlib import Path
 
-from slurm_pool import HERE, SlurmTestCase
+from slurm_pool import HERE, IMPATIENT_LANES, SlurmTestCase
 
 TOOLS = ("submitit", "dask", "parsl", "snakemake", "batchtools")
 ANSWERED = dict.fromkeys(TOOLS, "^result: 42$")
@@ -19,6 +19,7 @@ slow = unittest.skipUnless(os.environ.get("ALL_TRIALS"), "it runs with .ci/check
 
 class Tools(SlurmTestCase):
     up_options = "--peers 5 --slots 4"
+    lanes = IMPATIENT_LANES
 
     def start(self, case: str, tools: Iterable[str] = TOOLS) -> None:
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}
