@@ -172,3 +172,35 @@ A fourth model, which wrote none of these changes, read each commit's changed te
 | `aShellWithJobControlNeverTakesAFreezeForItsChildsStop` (6872417b) | **Eased in its conditions.** Its shells now run at nice 0, so other load cannot starve them for the 1 s that a peer waits. Its check is the same, and by its author's run it still fails without the mend. The starved case is a known issue with no test. |
 | `test_nor_does_one_whose_first_request_had_a_task_of_the_job` | **Narrower.** It failed once in five runs, and now uses one URL, so two tries cannot race. The product was mended too, and a new test has the retry. |
 | `TaskInputsTest`, and the test of a stored script | Stricter. Each gained a case. |
+
+## A fifth reading, for 0.9.0
+
+A fifth model, which wrote none of these changes, read the tests and checkers that changed since 2e6dcc035, the changes just before it that had no second reader, and the 15 such files that have lost the most lines since 0.8.0. A verdict is by reading, unless it names a run. Wholly new tests and checks were not judged.
+
+| Change | Verdict |
+| --- | --- |
+| A gang's eviction in `RunCheck` and `ResultCheck` (e8acef2f1) | As strict, and the old check was wrong. Only a member that was stopped before the first ended excuses a repeat, and only of a preemptible task whose result counts it. Such an attempt may now give no result either. |
+| The swarm's own turn in CI (edcfa0f7b) | The same on 32 cores: seeds 1 to 2,000, and the same seeds for several machines. A run of CI showed two tests of `SwarmTest` in that turn, and the other three in `simulator`. A larger machine now runs no more seeds. |
+| `lost_after: 0` in two Slurm trials (2e6dcc035) | As strict. They need a lost task, and the manual now promises that a task of five seconds is kept. |
+| Other tests that kill a peer | None in CI needs the setting. They leave the peer down, use a task on several machines, or accept a kept task. The trials of tools and of Nextflow, which run only with `--all`, lacked it. Without it `test_outage` failed in a run, as two jobs were kept and slept on. With it, that and `test_dead_peer` passed. Nextflow was not run. |
+| `FREE_A_PARKED_ITEMS_TURN` (f4b6c1eba) | **Weaker, and left so.** The story guards this mistake, but nothing shows that the swarm would find its like. [The same move was once undone](bugs/swarm-misses-a-planted-bug.md). The mend is to draw limited jobs under silences, which would have drawn CI's seeds anew just before a release. |
+| `BusyLoopTest` | As strict. The product's longest slice went to 4 ms, and the test still asks for exact counts at the floor, twice between, and at the limit. |
+| The Slurm recording's `-N 99` | Sound. The recorded cluster has one node, so it refuses 2 and 99 alike, and only the exit code is recorded. `test_machines.py` has the exact boundary. It was not recorded again. |
+| The story of idle workers in `PeerCostStoriesTest` | Justified. It allows a tenth of the slots to fill late. In a run, 1,917 of 2,000 were full after 250 ms, and all after 1,125. With the old period of 1 s it was 1,935, and all at the same time. So the rest does not cause that tail, and a demand for all at once was wrong. The first draft is not in the history. |
+| `LongRuns` (79f13d119) | Stricter. A task that was once lost is now judged in its later attempt. |
+| `Operator.redirectWorkers`, `AimedFaults` | Justified. Each gives a `--join` that the manual asks for, only where the old one did not meet it. |
+| `Operator.poolIsWhole` | Narrower by design, as a shard now waits for an absent disk. `LongAbsence` demands that one which never returns is replaced. |
+| `ListingReader` | Justified. It drops one page that may be read after results expire. |
+| `LevelCheck`, `Pipelines`, the rest of `RunCheck` | As strict or stricter. A forced view counts as agreed, a task that a seal shut out counts as answered, and leases and adoptions are checked. |
+| `FairnessCheck` | **Weaker in two ways.** It judges no window of a workload that has a gang, for any lane. And its limit at the finish [can be twice the ideal's worst miss](two-false-alarms-of-the-judge.md). Both were left. |
+| `WaitingCommandsStoriesTest` | **Weaker, by decision.** Two expected failures went, as shares-4 became a stated limit. The new tests ask for what the manual promises. |
+| `ExclusiveTaskStoriesTest` | Stricter. No run may ever overlap an exclusive one, and it must start. |
+| `ForgottenChangesStoriesTest`, `JobStoriesTest` | Justified. Two expected failures became what `allot resume` offers, which `ResumeStoriesTest` checks. Two stories need siblings, and so stay at level 6. |
+| `HeldBackupStoriesTest` | Its cases went with their mechanism, as a backup now holds its files. |
+| `MissedSharesTest`, `CrowdedPeersTest`, `GangStoriesTest` | As strict. No seed was dropped, and a fault now also loses relayed reports. |
+| `TaskEndTest` (72b28c87e) | As strict. The placeholder no longer ends by itself, so the test kills it. By its author's run it still fails without the guard. |
+| `test_changed_modules.py` | Stricter. It runs the peer's side too. |
+| The black box's `no_false_not_found` | **It was weaker.** It excused any task's gone output, but the check that it relied on judges only witnesses. Only those are excused now, and a planted story fails without that. |
+| The black box's limit for a command that stops peers | **It was eased** from 400 to 900 s for all scenarios, though only two time their roll. It is 400 s again, and those two allow half as much again as their target. No scenario was run with that. |
+| Its checks of runs, holds, caps, slowing and suspension | Narrower, but justified. They excuse kept and parked runs, further machines, and tasks that wait for the store. The new checks of witnesses cover the first two. |
+| Its `peer.py`, `levels.py` and `starts` | As strict. They gained cases. |

@@ -1,6 +1,6 @@
 # Commands that sleep get more than their share (first-look-1, shares-4, recheck-shares-1, recheck-shares-2, recheck-shares-3)
 
-**first-look-1 is mended. shares-4 is smaller and bounded, and still open.**
+**first-look-1 is mended. shares-4 is smaller and bounded, and since 0.9.0 a stated limit, whose expected failures have become tests of what is promised.**
 
 **Found by.** A model that took a first look at 0.5.0, and a model tester of fairness.
 
