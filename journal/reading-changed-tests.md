@@ -204,3 +204,5 @@ A fifth model, which wrote none of these changes, read the tests and checkers th
 | The black box's limit for a command that stops peers | **It was eased** from 400 to 900 s for all scenarios, though only two time their roll. It is 400 s again, and those two allow half as much again as their target. No scenario was run with that. |
 | Its checks of runs, holds, caps, slowing and suspension | Narrower, but justified. They excuse kept and parked runs, further machines, and tasks that wait for the store. The new checks of witnesses cover the first two. |
 | Its `peer.py`, `levels.py` and `starts` | As strict. They gained cases. |
+| `ViewCheck` (ee5154529) | Narrower, but justified. The voters may shrink only by the seats of peers that drain, and only a stopping suspect may still lose its vote. |
+| The replication rig's new disks (fd3dfef39) | Justified. `Member` defines a new disk as one that has never been in the pool. No check or fault changed, and the seed is kept. |
