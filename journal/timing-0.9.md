@@ -35,3 +35,24 @@ The two builds ran in turn, three times each, with no warm-up. No run had a viol
 **`main-job` is level.** Its tail looks shorter, but the host's waits could explain that. In the two quieter pairs its median wait is 0.1 and 0.4 ms longer.
 
 This host was slower than [the one that timed 0.8.0](checks-of-0.8.md#what-the-fixes-cost). There 0.8.0 finished 93,000 to 103,000 short tasks a second, and had a median wait of 5.1 to 5.6 ms. So compare the two columns here, and not the two releases' manuals.
+
+## Beside the first working commit
+
+`main-job` was to run three times for each build, on another machine. There was time for three runs in all: the old build, the new one, and the old one again. None had a violation, a lost task or a second result.
+
+| | 5a4bc7f | 0531d5298 | 5a4bc7f |
+| --- | --- | --- | --- |
+| Seconds that the cores waited for the host | 2,810 | 1,349 | 294 |
+| Median start wait, ms | 117 | 7.3 | 8.2 |
+| Its p99 | 459 | 73 | 33 |
+| Slots busy, % | 97.07 | 99.88 | 98.74 |
+| The worst share error, % | -9.0 | -1.7 | -5.7 |
+| That lane's due, in slots | 10 | 15 | 10 |
+| Among lanes due 20 slots, % | 0.8 | 1.5 | 0.6 |
+| CPU for a task, ms | 21.0 | 19.5 | 16.5 |
+| The median peer's memory, MB | 174 | 283 | 176 |
+| The largest peer's | 207 | 301 | 199 |
+
+**These runs cannot compare the waits or the CPU.** In the first, the cores waited for the host twice as long as they ran. On [a quiet host](timing-0.7.md#beside-the-first-working-commit), 5a4bc7f had a median of 5.3 ms and a p99 of 12, so its 117 ms shows no gain of ours.
+
+The other figures agree with that earlier comparison. The release keeps a further 1% of the slots busy, and a peer has 60% more memory here. Its small lanes are closer to their shares, and its large ones a little further off.
