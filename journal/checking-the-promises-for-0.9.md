@@ -58,15 +58,15 @@ The 14 new checks have 23 planted violations in `blackbox/tests/stories`, beside
 
 ## Results
 
-Seven runs of seeds 1 to 5 came before the mend below, while the timetable and the checks were still changing. Seeds 6 to 12, 14 and 15 came after it. Seeds 9, 10 and 11 each failed an older check that was wrong, as listed below, and seed 12 found the lost rank. In seed 20 of `everything-then-shares`, the shares were within 0.1%. The host's load was 100 to 500, so no time here is a benchmark.
+Seven runs of seeds 1 to 5 came before the mend below, while the timetable and the checks were still changing. Seeds 6 to 12 and 14 to 16 came after it. Seeds 9, 10 and 11 each failed an older check that was wrong, as listed below, and seed 12 found the lost rank. In seed 20 of `everything-then-shares`, the shares were within 0.1%. The host's load was 100 to 500, so no time here is a benchmark.
 
 ## A rank was lost after its task had outlasted a cut
 
-In seed 12, the two machines of a task were cut off for 33 and 31 s, with 36 s in all between them. Both were removed and adopted, and both ranks went on. But 58 s after the cut had begun, the second rank was killed, and `srun` said that it had lost the connection. The script overlooked that, so its result counted with part of its work undone.
+In seed 12, the two machines of a task were cut off for 33 and 31 s, and so from each other for 36 s. Both were removed and adopted, and both ranks went on. But 58 s after the cut had begun, the second rank was killed, and `srun` said that it had lost the connection. The script overlooked that, so its result counted with part of its work undone.
 
-A rank's stream gave up after 60 s of silence, like that of `allot exec`. TCP doubles its pause before each resend, so a connection can stay silent for twice as long as the cut. That is my reading of the times, as I took no packet trace. The earlier trials' cuts of 27 and 35 s must have been lucky, and the simulator has no such streams.
+A rank's stream gave up after 60 s of silence, like that of `allot exec`. TCP doubles its pause before each resend, so a connection can stay silent for twice as long as the cut. That is my reading of the times, as I took no packet trace. On a quiet loopback the resend comes after about 53 s, just in time: a cut of 53 s between two idle members did not show the bug. A round trip of 30 ms moves it past the limit. The simulator has no such streams.
 
-Both ends of a rank's stream now wait three minutes. They need no short limit, as the pool ends the attempt when it loses a member. No limit at all would leave a cut between two live members to TCP's own, of about 15 minutes. `ExecSessionTest` fails without the change, and tests only the member's end.
+Both ends of a rank's stream now wait three minutes. They need no short limit, as the pool ends the attempt when it loses a member. No limit at all would leave a cut between two live members to TCP's own, of about 15 minutes. `ExecSessionTest` fails without the change, and so does the scenario `ranks-outlast-a-cut`, whose cut of 70 s tries both ends.
 
 ## A stall was charged to commands that collect files
 

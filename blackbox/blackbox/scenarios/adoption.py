@@ -135,3 +135,20 @@ def parked_tasks_keep_their_things(stage: Stage) -> None:
         stage.pool.allot("job", "get", task["job"], str(disks / id))
         gpus[id] = next((disks / id).rglob("gpu")).read_text()
     stage.require("devices", gpus.pop(goes_on) not in gpus.values(), f"its GPU is its own: {gpus}")
+
+
+@scenario(peers=5, tree=ONE_LANE)
+def ranks_outlast_a_cut(stage: Stage) -> None:
+    """A task's two machines lose each other for 70 s, after which TCP waits another 35."""
+    stable, (first, second) = stage.pool.peers[:STABLE], stage.pool.peers[STABLE:]
+    store = FolderStore(stage.folder / "disks")
+    for peer in stage.pool.peers:
+        peer.options = store.options + ["--worker-only", "--label", "far"] * (peer not in stable)
+    stage.found(stable)
+    stage.pool.heal()
+    ids = stage.store([stage.tasks.witness("batch", 75, machines=2, needs=["far"])])
+    wait_until(lambda: all(stage.has_worked(each, 0) for each in (first, second)), SILENCE_S)
+    stage.pool.cut([(first, second), (second, first)])
+    time.sleep(70)
+    stage.pool.heal()
+    stage.finish(ids, 90)
