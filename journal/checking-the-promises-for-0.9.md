@@ -60,6 +60,19 @@ The 14 new checks have 23 planted violations in `blackbox/tests/stories`, beside
 
 Seven runs of seeds 1 to 5 came before the mend below, while the timetable and the checks were still changing. Seeds 6 to 12 and 14 to 16 came after it. Seeds 9, 10 and 11 each failed an older check that was wrong, as listed below, and seed 12 found the lost rank. In seed 20 of `everything-then-shares`, the shares were within 0.1%. The host's load was 100 to 500, so no time here is a benchmark.
 
+After both mends, the check was repeated on ebaa485a0, which is version 0.9.0:
+
+| Seed | Seconds | Results | Removals | Adopted after a silence | Kept across a crash | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 217 | 1,806 | 18 | 6 | 1 | Passed |
+| 30 | 225 | 982 | 19 | 2 | 3 | Passed |
+| 31 | 179 | 2,983 | 19 | 8 | 8 | Passed |
+| 32 | 220 | 5,005 | 17 | 6 | 5 | Failed `speeds_are_reported`, which was wrong. The same record passes the mended check. |
+| 33 | 209 | 3,014 | 20 | 4 | 9 | Passed |
+| 34 | 205 | 2,900 | 16 | 7 | 7 | Passed |
+
+`ranks-outlast-a-cut` passed too. Its step ended about 37 s after the healing, which bears out the pause of TCP. Four of the sixteen runs from seed 6 on met an older check's false alarm, so further seeds may find more.
+
 ## A rank was lost after its task had outlasted a cut
 
 In seed 12, the two machines of a task were cut off for 33 and 31 s, and so from each other for 36 s. Both were removed and adopted, and both ranks went on. But 58 s after the cut had begun, the second rank was killed, and `srun` said that it had lost the connection. The script overlooked that, so its result counted with part of its work undone.
@@ -94,7 +107,7 @@ Each took for granted something that no earlier scenario had broken.
 | `caps_hold` | A parked task holds no room under its cap (seed 10). |
 | `no_process_outlives` | A second kill can take the line that logs a thaw, so the 1.5 s before it are not judged (seed 11). |
 | `no_false_not_found` | The output of a lost attempt may be gone. |
-| `speeds_are_reported` | A peer that is stopped past its lease cannot log the freeze, even if it is not removed. |
+| `speeds_are_reported` | A peer that is stopped past its lease cannot log the freeze, even if it is not removed. I first excused stops of over 9 s, and in seed 32 a lease ended within one of 8.8 s. Now the peer must log a pause as it wakes. |
 | `borrowers_keep_a_tenth`, `slowing_names_its_cause` | They excuse the time beside a rank, or a witness's lost attempt. No other scenario has those. |
 
 ## Wrong guesses

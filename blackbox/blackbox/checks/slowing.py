@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, covered_s, peak, slots_at_starts
-from blackbox.checks.recovery import FREEZE_S
 from blackbox.checks.runs import SPEED_ROUNDING
 from blackbox.history import History, given_s, service_s, span, suspended_ms
 from blackbox.record import Json
@@ -23,12 +22,20 @@ UNUSED_S = 20.0
 NEWS_S = 1.0
 
 
+def _woke_frozen(history: History, task: Json) -> bool:
+    """Whether its peer logged a pause just as it woke, which shows that its lease had ended."""
+    host = history.peer_hosts.get(task["result"]["peer"])
+    wakes = [mark.at for mark in history.marks("resume") if mark.data["host"] == host]
+    pauses = history.pauses_of(task["id"], task["result"]["attempt"])
+    return any(abs(since - at) < NEWS_S for since, _ in pauses for at in wakes)
+
+
 def speeds_are_reported(history: History) -> Iterator[str]:
     """A result has the speeds that its peer logged, unless a kill may have cut the log short."""
     for task in history.runs if history.common_clock else []:
         # A stopped peer cannot log that its tasks are held at their memory ceilings, or its lease.
         held = history.marks("memory") or history.adopted_from(task)
-        unlogged = history.peer_stopped_s(task) > (0 if held else FREEZE_S - NEWS_S)
+        unlogged = history.peer_stopped_s(task) and (held or _woke_frozen(history, task))
         alive = task["result"]["peer"] in history.last_members
         if alive and not unlogged and not history.log_agrees(task):
             logged = history.logged(task["id"], task["result"]["attempt"], *span(task))
