@@ -17,6 +17,8 @@ A model that had written none of this release tried the upgrade with real builds
 
 The last is new. The manual promises that a peer can go back until the finish, but only a made-up next release had ever been rolled back, and that differs in three records. This release also changed the data folder, the janitor and the workers' paths.
 
+Those tasks are brief, so a script tried long ones. A worker was killed at level 6 and came back on the other release, in each direction. Its task ran again, and the old process was gone. A task that had started before the finish was kept across a restart after it.
+
 ## Old folders and backups
 
 `FormatTest` opens a simulated disk of each format, which leaves out RocksDB, the redo log and the file store. So each release was built from its commit, and founded three real peers. It was given over 220 results, a failed job, 589 kB of output, a team's token, a secret, running tasks and a waiting job. From 0.5.0 that job had a follower. From 0.7.0 there were also sent and collected files, a limited job, a follower by item, and a backup.
@@ -53,4 +55,12 @@ Stable peers bound the roll. They go one at a time, and each must answer promptl
 
 ## Under systemd
 
-`check-unit` had stopped when an emulated peer took over 180 s to be ready. With two cores it passed whole on cgroup v2, with no change, in 33 minutes. A peer took 52 to 147 s to be ready there, so the check has little room on a crowded host.
+`check-unit` had stopped when an emulated peer took over 180 s to be ready. With two cores to itself a peer takes 52 to 147 s, and with four 36 to 49 s, so the check has little room on a crowded host. The guest has systemd 252.
+
+| Cgroups | Result |
+| --- | --- |
+| Version 2 | It passed whole, in 33 minutes on two cores. |
+| Hybrid | Every story passed but the last, without the second unit. That one was stopped for lack of time, with its final task and check still to come. |
+| Version 1 | The stories up to the dead file system passed, and that one failed. With the mend below, it and the two after it passed in a run that left out the others. |
+
+In the failure, a restart did not begin within 10 s, and three processes hung on the dead file system where one had been sent. The script's `curl` repeats a request that gets 503, the task had no key, and the log shows a silent peer at that time. So by our reading the pool rightly held three tasks, of which the story cancelled one, and SIGTERM waited for the others. The script now gives each task a key. Its limits are the same.
