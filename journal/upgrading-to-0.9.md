@@ -53,6 +53,13 @@ Ten files of 0.8.0's own Python tests ran with its client against a pool of leve
 
 Stable peers bound the roll. They go one at a time, and each must answer promptly for 30 s before the next may go, so nine need at least 9 × (7 + 30) = 333 s. On those full cores, three times a peer was taken for silent within 3 s of the end of its probation, when its shards came back. Each cost 30 s more.
 
+On twelve cores, from 0.9.0 to the build of `formats/next_release.py`, **the roll took 376 s, against 600 allowed, and each of the 392 tasks started once and has its result.** A stable peer went every 37 to 74 s. This is one run. Simulations at idle priority filled those cores, and the peers held about 10 GB.
+
+**The scenario still failed,** on two checks that a busy host can trip. Neither cause is proven.
+
+- Before the roll, while the pool was being filled, tasks were suspended five times. The two that we looked at stood for 2.4 and 1.0 s. One's worker had just been out of touch, so its lease had probably lapsed.
+- Two results disagree with their peers' logs. Their charges differ by 0.1 and 1.2 s in about 400, and both logs date the end about 3 s after the result does. All 392 tasks ended in the same moment.
+
 ## Under systemd
 
 `check-unit` had stopped when an emulated peer took over 180 s to be ready. With two cores to itself a peer takes 52 to 147 s, and with four 36 to 49 s, so the check has little room on a crowded host. The guest has systemd 252.
