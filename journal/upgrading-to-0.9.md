@@ -15,7 +15,9 @@ A model that had written none of this release tried the upgrade with real builds
 | `finish-while-away` | 182 s | 4,775 | 3 |
 | `upgrade-and-back` | 275 s | 7,133 | 64, after its kills and splits |
 
-The last is new. The manual promises that a peer can go back until the finish, but only a made-up next release had ever been rolled back, and that differs in three records. This release also changed the data folder, the janitor and the workers' paths.
+**`upgrade` then failed again, on the release's code,** beside two other scenarios on twelve cores that simulations at idle priority also filled. After 60 s all peers were ready and all shards served, but the views still changed too often for the check to find five peers in one epoch. No other check failed. The pool was already that restless while all its peers ran 0.8.0: it needed 21 s to be healthy, and made 60 views before the first upgrade. That points to a lack of CPU, and does not prove it.
+
+The last scenario of the table is new. The manual promises that a peer can go back until the finish, but only a made-up next release had ever been rolled back, and that differs in three records. This release also changed the data folder, the janitor and the workers' paths.
 
 Those tasks are brief, so a script tried long ones. A worker was killed at level 6 and came back on the other release, in each direction. Its task ran again, and the old process was gone. A task that had started before the finish was kept across a restart after it.
 
