@@ -42,6 +42,13 @@ def _awaits_the_store(history: History, pause: Pause) -> bool:
     return any(call.sent < pause.since for call in cancels)
 
 
+def _follows_its_command(history: History, pause: Pause) -> bool:
+    """A command that a signal ended leaves its slots, while its result is held back."""
+    task = history.finished.get(pause.id)
+    last = task and task["state"] == "failed" and task["result"]["attempt"] == pause.attempt
+    return bool(task and last and span(task)[1] < pause.since)
+
+
 def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
     """Until a fault, and on peers with ample memory, no result, reply or log shows a pause."""
     if history.marks("memory") or not history.own_pool:
@@ -50,14 +57,16 @@ def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
         return  # Until their first restart the peers run a release that made no such promise.
     troubles = history.faults_before(math.inf) + history.marks("fill")
     calm_until = min((mark.at for mark in troubles), default=math.inf)
-    storing = {pause.id for pause in history.pauses if _awaits_the_store(history, pause)}
+    excused = set()
     for pause in history.pauses:
-        if pause.since < calm_until and not _awaits_the_store(history, pause):
+        if _awaits_the_store(history, pause) or _follows_its_command(history, pause):
+            excused.add(pause.id)
+        elif pause.since < calm_until:
             yield f"task {pause.id} was suspended at {history.when(pause.since)}"
     for sighting in history.all_sightings:
         task = sighting.task
         stopped = suspended_ms(task) if "result" in task else task.get("suspended")
-        if stopped and sighting.call.answered < calm_until and task["id"] not in storing:
+        if stopped and sighting.call.answered < calm_until and task["id"] not in excused:
             yield f"{history.cite(sighting.call)} shows a suspension: {task}"
 
 

@@ -122,6 +122,18 @@ def shown_as_stopped_with_no_cause(s: Sample) -> None:
     s.call(11, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"suspended": True})
 
 
+@breaks("nothing_is_stopped_for_a_share")
+def stopped_just_before_a_signal_ended_it(s: Sample) -> None:
+    s.suspend(s.run(2, "a", 10, 12, exit_code=137), 11.9, 12)
+
+
+@allowed
+def result_held_back_after_a_signal_ended_it(s: Sample) -> None:
+    task = s.run(2, "a", 10, 12, exit_code=137)
+    s.events.append(Pause(task["id"], 1, "p1", 12.01, 13))
+    s.call(12.05, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"suspended": True})
+
+
 @breaks("no_suspend_is_kept")
 def suspended_against_its_wish(s: Sample) -> None:
     _borrower(s, suspend=False)
