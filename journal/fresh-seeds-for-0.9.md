@@ -2,6 +2,16 @@
 
 Kept copies, restarts, join tokens, tasks on several machines, resting lanes, shared commits and the window of claims had met only the 2,150 seeds of CI. Any change of timing draws those anew, so a failure of one seed in a thousand would refuse most changes. These runs took seeds from 700,000 on, and one in ten from 1,000,001,000 on, which have tasks on several machines.
 
+| Commit | Seeds | Of those, for several machines | Failed |
+| --- | --- | --- | --- |
+| `2e6dcc035` | 4,022 | 402 | 7 |
+| `79f13d119`, with the change of `4f20d8752` | 6,909 | 690 | 2 |
+| `529e127c7` | 3,965 | 396 | 3 |
+| `ebaa485a0`, with the mended `ViewCheck` | 3,801 | 380 | 1 |
+| All | 18,697 | 1,868 | 13 |
+
+The aim was 20,000. No failure that is traced below was a loss or a wrong answer. Seed 702216 suspended a `--no-suspend` task, and passes since a restart waits for those. A seed takes about 2 s of CPU in a warm JVM, whose profile is flat. A JVM needs some minutes of CPU to warm up, so one long batch beats many short ones.
+
 ## A second attempt that was asked to be the first
 
 Seeds 700767, 701559, 701951 and 702023 failed with "did not outlast a brief silence". The checker was wrong. `LongRuns` kills a peer up to three times in a row, and noted only before the first kill which runs were too young to be kept. In each seed a task started between two kills, and was rightly lost after 7 to 360 ms. A later restart found its second attempt running, and demanded a result from attempt 1.
@@ -41,6 +51,10 @@ Seed 711031 failed with "a listing lacks" three results, just after two of their
 ## Two rules about seats in one view
 
 In seed 712042 one view admitted two peers while three were stopping and another drained. The newcomers took two stopping peers' seats, and the draining peer then gave up its own, as the others were a majority with one to spare. Each rule is meant, and four sound peers of five voters are better than the three of six before. But `ViewCheck` took it that a stopping suspect's seat had gone to another only if the number of seats had not fallen. It now leaves the seats of draining peers out of that count.
+
+## Open: a lapse that is noticed late
+
+Seed 715295 fails with "is in touch, and suspends against its wish". A peer wakes from a pause of 2 s, logs that it is out of touch, and suspends a member of a task on several machines, while the checker finds it in touch. By a reading of the code, its lease lapsed during the pause, and a held message put it in touch before `Worker.review` ran. That then suspends the tasks for one review on purpose, and `RunCheck` does not know of leases. Nothing was changed, and no test shows it.
 
 ## A new disk that no view had seen
 
