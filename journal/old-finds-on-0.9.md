@@ -19,7 +19,7 @@ No run showed a loss or a wrong answer.
 | | In all | Ran | Held at first | Held in the end |
 | --- | --- | --- | --- | --- |
 | Scripts | 315 | 295 | 264 | 287 |
-| Scenarios of the default set | 161 | 93 | 77 | 85 |
+| Scenarios of the default set | 161 | 94 | 77 | 85 |
 
 The scripts that held later were adapted, or lacked a library at first, but for reports-12 and for tenants-6, whose task had been short of CPU. Seven scenarios failed with stalled peers or a late answer, and passed once on less crowded cores: `cordon-in-faults`, `laggard-survives`, `orderly-stop`, `stop-one-machine`, `team-tokens`, `workers-get-notice` and `workers-split`.
 
@@ -35,6 +35,7 @@ Each of these is about time. None ran on quiet cores, so **a regression is not r
 | `eviction` | The machines were free after 6.3 s, where 5 s is allowed. The task that `why` was to explain had finished by then. |
 | `grace-in-faults` | In its first run, four of five peers stalled for 30 s. In the second, cancelled tasks did not save. The two that were traced had their whole 6 s, but got under 1.7 s of CPU, and needed 2 s. |
 | `jobs` | Five tasks were suspended before any fault, and the one that was traced stood for 1.2 s. The pool was suspecting healthy peers at the time. |
+| `expiry` | The checker's own resend came too late, after 88 s. An old key was later still a duplicate, which may follow from that, and was not traced. |
 | tasks-23 | Under a flood of readers, peers froze their tasks, in both runs. The other team waited up to 8 and 6 s. It failed on crowded cores before 0.7.0 too. |
 | tenants-5 | Under a flood of previews, the other lane went 22 s without an acceptance, and 6 s in a second run, where 5 s is allowed. |
 | tenants-7 | The request was refused after 33 s, and the other lane waited 4 s at most. The script then took the adaptation's own restart for a removal. |
@@ -45,7 +46,7 @@ Each of these is about time. None ran on quiet cores, so **a regression is not r
 - contracts-17 and tenants-1 were stopped unfinished. backup-11 sends a job of two lanes, and was not adapted. files-13 needs a pool at level 5, which this release does not join.
 - `fair`, `shares`, `first-look` and surge-2 judge speed or shares, and need quiet cores.
 - disks-3, history-5, leads-13 and promises-4 cannot run as written, and disks-4 has no safe fix.
-- No script's control ran, and no scenario that runs only on request. Nor did these: `away-and-two-destroyed`, `back-with-an-old-disk`, `backlog-back`, `backlog-beside-commands`, `bad-items`, `borrower-downloads`, `borrower-has-timeout`, `borrower-is-blocked`, `brief-fault`, `busy-lanes`, `cap-changes`, `due-nothing`, `expiry`, `full-disk-while-away`, `full-disks-finish`, `gpu-devices`, `gpu-label`, `grace-when-slowed`, `hopeless-job`, `kept-tasks-end-with-their-peer`, `labels`, `lane-changes`, `lane-limit`, `lane-runs-to-completion`, `leftovers`, `lock-wanted-by-owner`, `lock-wanted-outside`, `long-squeeze`, `long-tasks-outlast-silence`, `lopsided`, `memory-full`, `memory-growth`, `memory-leftovers`, `memory-placement`, `memory-quarter`, `memory-stalled-peer`, `memory-unused`, `memory-wanted-late`, `missing-mount`, `missing-mount-retried`, `near`, `no-cpu-cgroup`, `no-eviction`, `no-suspend`, `one-log-damaged`, `owner-killed`, `owner-vanishes`, `parked-tasks-keep-their-things`, `power-cut-while-away`, `priorities`, `rolling-restart`, `saturated`, `shard-lost`, `shares`, `sixteen-processes`, `slowed-caps`, `slowed-time-limit`, `stops-while-away`, `sure-share-keeps-pace`, `tasks-end-without-a-peer`, `tasks-outlive-a-roll`, `tasks-outlive-crashes`, `tasks-outlive-new-tokens`, `thousand-lanes`, `three-of-five-move`, `waking`, `wide-tasks`, `workers-join-by-token`.
+- No script's control ran, and no scenario that runs only on request. Nor did these: `away-and-two-destroyed`, `back-with-an-old-disk`, `backlog-back`, `backlog-beside-commands`, `bad-items`, `borrower-downloads`, `borrower-has-timeout`, `borrower-is-blocked`, `brief-fault`, `busy-lanes`, `cap-changes`, `due-nothing`, `full-disk-while-away`, `full-disks-finish`, `gpu-devices`, `gpu-label`, `grace-when-slowed`, `hopeless-job`, `kept-tasks-end-with-their-peer`, `labels`, `lane-changes`, `lane-limit`, `lane-runs-to-completion`, `leftovers`, `lock-wanted-by-owner`, `lock-wanted-outside`, `long-squeeze`, `long-tasks-outlast-silence`, `lopsided`, `memory-full`, `memory-growth`, `memory-leftovers`, `memory-placement`, `memory-quarter`, `memory-stalled-peer`, `memory-unused`, `memory-wanted-late`, `missing-mount`, `missing-mount-retried`, `near`, `no-cpu-cgroup`, `no-eviction`, `no-suspend`, `one-log-damaged`, `owner-killed`, `owner-vanishes`, `parked-tasks-keep-their-things`, `power-cut-while-away`, `priorities`, `rolling-restart`, `saturated`, `shard-lost`, `shares`, `sixteen-processes`, `slowed-caps`, `slowed-time-limit`, `stops-while-away`, `sure-share-keeps-pace`, `tasks-end-without-a-peer`, `tasks-outlive-a-roll`, `tasks-outlive-crashes`, `tasks-outlive-new-tokens`, `thousand-lanes`, `three-of-five-move`, `waking`, `wide-tasks`, `workers-join-by-token`.
 
 ## Scripts that were adapted
 
