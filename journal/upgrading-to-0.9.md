@@ -15,7 +15,7 @@ A model that had written none of this release tried the upgrade with real builds
 | `finish-while-away` | 182 s | 4,775 | 3 |
 | `upgrade-and-back` | 275 s | 7,133 | 64, after its kills and splits |
 
-**`upgrade` then failed again, on the release's code,** beside two other scenarios on twelve cores that simulations at idle priority also filled. After 60 s all peers were ready and all shards served, but the views still changed too often for the check to find five peers in one epoch. No other check failed. The pool was already that restless while all its peers ran 0.8.0: it needed 21 s to be healthy, and made 60 views before the first upgrade. In the run that passed, it needed 3 s. By `schedstat`, the threads of the peers beside it waited for a core four times as long as they ran, so idle priority had not made the simulations yield. A lack of CPU is the likely cause, but this code was not run again on quiet cores.
+**`upgrade` then failed again, on the release's code,** beside two other scenarios on twelve cores that simulations at idle priority also filled. After 60 s all peers were ready and all shards served, but the views still changed too often for the check to find five peers in one epoch. No other check failed. The pool was already that restless while all its peers ran 0.8.0: it needed 21 s to be healthy, and made 60 views before the first upgrade. In the run that passed, it needed 3 s. By `schedstat`, the threads of the peers beside it waited for a core four times as long as they ran, so idle priority had not made the simulations yield. A lack of CPU is the likely cause, but this code was not run again on quiet cores. `upgrade-stopped` failed beside it at the same wait, before it could resume its paused lane, and `rolling-restart` passed.
 
 The last scenario of the table is new. The manual promises that a peer can go back until the finish, but only a made-up next release had ever been rolled back, and that differs in three records. This release also changed the data folder, the janitor and the workers' paths.
 
