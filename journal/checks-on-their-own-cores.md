@@ -15,3 +15,7 @@ Each Java track builds its own copy of the tree, without the static checks, so n
 Adoption's long outages then took the simulator to 1,187 s, of which `PlantedBugTest` ran for 987, as it searched 1,900 seeds from the start each time. It now tries the seed that last caught each bug first, and searches as before if that fails.
 
 One expected failure of `SpeedTest` measured when Linux moves a thread. A second model agreed, and it is now a row of `SpeedBenchmark`.
+
+## The swarm in a turn of its own
+
+The simulations shared 16 cores, and the swarm's 2,150 seeds came last there, while the other 16 had idled for seven minutes. Those seeds now take a turn on all 32, where they need 256 s. The whole run took 1,537 s, against 1,583 on another machine, so the gain is not established, and **the target of 25 minutes is just missed**. That run had stale seeds for the planted bugs.

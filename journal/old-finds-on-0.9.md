@@ -25,7 +25,9 @@ The scripts that held later were adapted, or lacked a library at first, but for 
 
 ## What did not hold
 
-Each of these is about time. None ran on quiet cores, so **a regression is not ruled out**.
+Each of these is about time. **All nine scenarios then passed once on five or six quiet cores,** on f954864c5, and so did `upgrade` from 0.8.0, `back-with-an-old-disk` and `kept-tasks-end-with-their-peer`. The four scripts were not run again, so for them **a regression is not ruled out**.
+
+Much of the crowding was our own wrong guess, that fault seeds at idle priority would yield to the peers. They did not seem to, perhaps as Linux weighs each session's processes as a group.
 
 | Run | What it saw |
 | --- | --- |

@@ -206,3 +206,16 @@ A fifth model, which wrote none of these changes, read the tests and checkers th
 | Its `peer.py`, `levels.py` and `starts` | As strict. They gained cases. |
 | `ViewCheck` (ee5154529) | Narrower, but justified. The voters may shrink only by the seats of peers that drain, and only a stopping suspect may still lose its vote. |
 | The replication rig's new disks (fd3dfef39) | Justified. `Member` defines a new disk as one that has never been in the pool. No check or fault changed, and the seed is kept. |
+
+## The last changes before 0.9.0
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+| --- | --- |
+| `LongRuns`, `ListingReader`, `AimedFaults`, the operator's `doorsFor`, the replication rig's `newDisk`, and the keys in `unit-stories` | As strict. Each had demanded what the product never promised, or had set up what the manual forbids. |
+| `ViewCheck` | It admits one more case: a draining peer's seat lapses in the view in which newcomers take the others. |
+| The black box's checks that learnt of several machines, witnesses and followers | As strict for other tasks. `output_is_whole` and `followers_end_as_told` judge what they now leave out. |
+| `caps_hold` | A parked run leaves its cap, as the manual says. |
+| `no_process_outlives` | **Weaker:** it does not judge the 1.5 s before a second kill of the same peer, nor a task's further machines. |
+| `nothing_is_stopped_for_a_share` | **Weaker:** one excused pause excuses every reply that shows that task as suspended. Its other pauses are still judged by the log. |

@@ -56,3 +56,53 @@ This host was slower than [the one that timed 0.8.0](checks-of-0.8.md#what-the-f
 **These runs cannot compare the waits or the CPU.** In the first, the cores waited for the host twice as long as they ran. On [a quiet host](timing-0.7.md#beside-the-first-working-commit), 5a4bc7f had a median of 5.3 ms and a p99 of 12, so its 117 ms shows no gain of ours.
 
 The other figures agree with that earlier comparison. The release keeps a further 1% of the slots busy, and a peer has 60% more memory here. Its small lanes are closer to their shares, and its large ones a little further off.
+
+## The guard of shares
+
+Seeds 960001 to 960500 ran on f954864c5. The mended judge fails 30, which is exactly the 6% allowed, and the old one 33. The slots were 92.3% busy. By the mended judge, 23 have a lane over 5% off, 4 idle slots that work fitted, and 2 slow a task within its sure share. Seed 960186 suspends a task for 178 s, and 960421 fails only when tasks are credited as they end. The twin was not run, and no failure was traced.
+
+## Figures of earlier builds
+
+These stood in the manual until 0.9.0, and were not measured again.
+
+### `short-tasks` on more peers
+
+On 80 separate machines with 400 slots each and noisy hosts, an earlier build finished 258,000 and 304,000 of `short-tasks` a second, in two runs of a minute. Those are the peers' own counts, and results were not checked. The slots would allow 640,000, and the target of 500,000 is **missed**.
+
+### Random workloads
+
+Random workloads come from `./allot swarm --shares --seeds FIRST..LAST`. No rule was tuned on these seeds. The *twin* is a central model of the scheduler. The target is that 1% fail: **missed**.
+
+| Of seeds 90001 to 90478 | allot | The twin |
+| --- | --- | --- |
+| Fail | **32 (6.7%)** | 24 (5.0%) |
+| Fail by 0.6.0's judge | 28 (5.9%) | 23 (4.8%) |
+| Have a lane over 5% off | 17 | 15 |
+| Have a backlogged lane under half its due | 9 | 6 |
+| Pause a task for over 60 s, which the twin does not model | 0 | |
+
+That table is of 0.7.0. With 0.8.0, **21 of seeds 940001 to 940200 fail**, and 5 have a backlogged lane under half its due. Those seeds chose no rule either.
+
+### Restarts that wait for tasks
+
+These are single simulated runs of `allot restart --all` on a full pool, with tasks of 50 ms to 10 minutes, and 8 s from a peer's exit to its start. No task was killed, started twice or refused. The target is four hours for 4,000 peers of 8 slots, with 90% of the slots busy. That pool itself takes hours to simulate, and is **not measured**. [The journal](leave-to-stop.md) has the method, and the runs on real peers.
+
+| Pool | Time | Slots busy | In the worst second |
+| --- | --- | --- | --- |
+| 400 stable peers of 8 slots | 68 minutes | 94.4% | 92.8% |
+| 9 stable peers, and 4,000 workers of 1 slot | 34 minutes | 99.6% | 99.0% |
+
+### Large jobs
+
+These are the first rounds of three runs with `--parts bulk --tasks 500000 --slots 256`, on 16 quiet cores. The target is a third of 0.6.0's time, and is **missed**.
+
+| With 500,000 tasks | Time | As a part of 0.6.0's, by medians |
+| --- | --- | --- |
+| `submit --array` | 18 to 20 s | 0.67 |
+| `queue` | 7.8 to 9.5 s | 0.47 |
+| `job tasks` | 8.5 to 9.3 s | 0.48 |
+| `job logs` | 9.1 to 10.2 s | 0.61 |
+
+### Failover
+
+With 150 **simulated** peers, the worst lane's p99 is at most 170 ms in the 5 s after 5% go silent, or a zone does, or it flaps. Slow disks in a zone leave it at 9 ms. With two lossy machines the longest wait is 0.5 to 1.2 s. `./allot sim-waits workloads/failover/*.json` measures these.
