@@ -19,3 +19,7 @@ One expected failure of `SpeedTest` measured when Linux moves a thread. A second
 ## The swarm in a turn of its own
 
 The simulations shared 16 cores, and the swarm's 2,150 seeds came last there, while the other 16 had idled for seven minutes. Those seeds now take a turn on all 32, where they need 256 s. The whole run took 1,537 s, against 1,583 on another machine, so the gain is not established, and **the target of 25 minutes is just missed**. That run had stale seeds for the planted bugs.
+
+## Warm interpreters need a quiet host
+
+One run failed a Python test that allows eight interpreters for 20 calls, and saw twelve. Alone, it uses one. A cell is replaced whenever another peer comes or goes, or anything is mounted, and the `kernel` check does both all the time. With a mount coming and going five times a second, no interpreter was used twice in 100 calls. We did not catch the failed run's own cause. That check now has mounts of its own, as `OnQuietHost` gives the Java tests. The test and its limit are unchanged.
