@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -116,13 +117,18 @@ final class JobOutputs {
       }
     }
     Pin live = live(lane, chain);
-    if (live.tasks().size() >= live.succeeded()) {
-      if (live.tasks().size() > live.succeeded() && input.item() == null) {
-        throw notYet(input);
-      }
-      return choose(lane, input, live, true);
+    if (live.tasks().size() > live.succeeded() && input.item() == null) {
+      throw notYet(input);
     }
-    Pin known = live.with(Pin.sum(withPins(lane.identity(), input, live, _ -> {})).tasks());
+    Pin known =
+        live.tasks().size() >= live.succeeded()
+            ? live
+            : live.with(Pin.sum(withPins(lane.identity(), input, live, _ -> {})).tasks());
+    if (!chain.ended()
+        && known.tasks().stream().noneMatch(task -> Objects.equals(task.item(), input.item()))) {
+      // The item may run again, after a restore.
+      throw new FileSupply.NotYet(Outcome.Cause.TOO_EARLY.reason + input.job());
+    }
     return choose(lane, input, known, true);
   }
 

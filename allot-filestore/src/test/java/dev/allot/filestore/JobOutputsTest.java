@@ -51,6 +51,14 @@ class JobOutputsTest extends StoreCase {
   }
 
   @Test
+  void anItemThatRunsAgainIsWaitedFor() {
+    job("map", 7, "unfinished", "'succeeded': 1, 'waiting': 1");
+    item(7, 0, "part");
+    assertThatThrownBy(() -> find(new JobInput("map", null, 1L).withJobId(7)))
+        .isInstanceOf(FileSupply.NotYet.class);
+  }
+
+  @Test
   void aPinOfAJobThatHadFailedIsNotTakenForAll() throws IOException {
     job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
     item(7, 0, "part");

@@ -582,8 +582,8 @@ public final class Claims {
   }
 
   private void endPause(TaskQueue queue, TaskRef task) {
-    if (queue.pausing.remove(task)) {
-      queue.returned.add(task);
+    if (queue.pausing.contains(task)) {
+      queue.takeBack(task);
       state.changed(queue);
       onWaiting.run();
     }

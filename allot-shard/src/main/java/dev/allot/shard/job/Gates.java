@@ -208,7 +208,7 @@ public final class Gates {
       return;
     }
     if (again && queue.items != null) {
-      queue.items.awaitAgain();
+      items.awaitAgain(queue);
     } else if (queue.items != null) {
       queue.items.askLater();
     }
@@ -219,8 +219,7 @@ public final class Gates {
   private void wake(TaskQueue taker) {
     for (TaskRef task : List.copyOf(taker.pausing)) {
       if (Retries.cameTooEarly(requireNonNull(state.claims.get(task)).ends())) {
-        taker.pausing.remove(task);
-        taker.returned.add(task);
+        taker.takeBack(task);
         state.changed(taker);
       }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Task;
 import dev.allot.env.Room;
 import dev.allot.shard.claim.Cancellations;
+import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.Dependency;
 import dev.allot.shard.model.ItemEnding;
 import dev.allot.shard.model.ItemFront;
@@ -16,11 +17,13 @@ import dev.allot.shard.state.Parking;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.spec.WaitKind;
+import dev.allot.task.TaskRef;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Lets tasks start as their items of another job succeed. A queue's gate opens when that job is
@@ -59,7 +62,15 @@ public final class ItemWaits {
     this.parking = parking;
     this.mail = mail;
     this.cancellations = cancellations;
-    state.queues.values().stream().filter(TaskQueue::mustAskForItems).forEach(toAsk::add);
+    for (TaskQueue queue : state.queues.values()) {
+      if (queue.items != null && queue.items.anyInDoubt()) {
+        // An owner of 0.9.0 asks for no claimed task.
+        queue.items.asked = false;
+      }
+      if (queue.mustAskForItems()) {
+        toAsk.add(queue);
+      }
+    }
   }
 
   public int queuesToAsk() {
@@ -78,6 +89,17 @@ public final class ItemWaits {
   void askEarly(TaskQueue queue) {
     requireNonNull(queue.items).early = true;
     opened(queue);
+  }
+
+  /** A shard has gone back in time, which voids every answer that the queue has had. */
+  void awaitAgain(TaskQueue queue) {
+    List<TaskRef> claimed =
+        LongStream.range(0, queue.claims == 0 ? 0 : ItemFront.MOST_TASKS)
+            .mapToObj(index -> new TaskRef(queue.id, index))
+            .filter(state.claims::containsKey)
+            .toList();
+    requireNonNull(queue.items).awaitAgain(claimed.stream().mapToInt(task -> (int) task.index()));
+    claimed.stream().filter(queue::hasBack).forEach(queue::takeBack);
   }
 
   /** A forced recovery may have lost the question, its answer or the item. */
@@ -109,7 +131,12 @@ public final class ItemWaits {
     ItemFront front = requireNonNull(queue.items);
     Map<Integer, String> items = new TreeMap<>();
     for (int index : front.awaiting()) {
-      items.put(index, String.valueOf(queue.load(index).spec().item()));
+      Claim claim = state.claims.get(new TaskRef(queue.id, index));
+      if (claim == null ? front.isUnclaimed(index) : claim.state() != Claim.State.CANCELLED) {
+        items.put(index, String.valueOf(queue.load(index).spec().item()));
+      } else {
+        front.remove(index);
+      }
     }
     ItemWatches.ask(
         state, mail, new Letter.AskItems(sourcesOf(queue), state.shard, queue.id, items));
@@ -136,14 +163,14 @@ public final class ItemWaits {
     }
     if (ended.ending() == ItemEnding.MISSING) {
       // An item that has expired or is lost does not run again.
-      ended.indexes().stream().filter(queue.items::wasReady).forEach(queue.items::release);
+      ended.indexes().stream().filter(queue.items::wasReady).forEach(i -> release(queue, i));
       state.changed(queue);
     }
     // A question that came twice in one batch is answered twice in one letter.
     List<Integer> indexes =
         ended.indexes().stream().distinct().filter(queue.items::awaits).toList();
     if (ended.ending() == ItemEnding.SUCCEEDED) {
-      indexes.forEach(queue.items::release);
+      indexes.forEach(index -> release(queue, index));
       state.changed(queue);
       return;
     }
@@ -155,8 +182,22 @@ public final class ItemWaits {
             new Letter.ItemsEnded(queue.id, ended.ending(), indexes.subList(i, indexes.size())));
         return;
       }
-      OpenTask task = queue.load(indexes.get(i));
-      cancellations.cancelWaiting(task, reasonOf(ended.ending(), describeItem(queue, task)));
+      int index = indexes.get(i);
+      if (queue.items.isUnclaimed(index) || queue.hasBack(new TaskRef(queue.id, index))) {
+        OpenTask task = queue.load(index);
+        cancellations.cancelWaiting(task, reasonOf(ended.ending(), describeItem(queue, task)));
+      }
+      // One that runs has started on a true success, and is left to end.
+      queue.items.remove(index);
+      state.changed(queue);
+    }
+  }
+
+  private static void release(TaskQueue queue, int index) {
+    requireNonNull(queue.items).release(index);
+    var task = new TaskRef(queue.id, index);
+    if (queue.hasBack(task)) {
+      queue.takeBack(task);
     }
   }
 

@@ -4,11 +4,13 @@ import com.google.common.primitives.Longs;
 import dev.allot.api.Since;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks that were never claimed, in a queue whose tasks each wait for an item of another job
- * and so start in any order. Such a queue is short, and has a bit for each task.
+ * and so start in any order. Such a queue is short, and has a bit for each task. A claimed task is
+ * here only while it is in doubt, after a shard has gone back in time.
  */
 public final class ItemFront {
 
@@ -40,13 +42,17 @@ public final class ItemFront {
   private final BitSet awaiting;
   private final BitSet ready;
 
-  /** Those whose items had succeeded before a shard went back in time. */
+  /**
+   * Those whose items had succeeded before a shard went back in time, and have not been heard of
+   * since. Peers of 0.9.0 ignore the bits of claimed tasks, and leave some set.
+   */
   private final BitSet wereReady;
 
   public ItemFront(@Nullable Row row) {
     awaiting = setOf(row == null ? null : row.awaiting());
     ready = setOf(row == null ? null : row.ready());
     wereReady = setOf(row == null ? null : row.wereReady());
+    wereReady.andNot(ready);
     asked = row != null && row.asked();
     early = row != null && Boolean.TRUE.equals(row.early());
   }
@@ -71,7 +77,8 @@ public final class ItemFront {
   }
 
   /** For items whose results may have been forgotten. */
-  public void awaitAgain() {
+  public void awaitAgain(IntStream claimed) {
+    claimed.forEach(wereReady::set);
     wereReady.or(ready);
     awaiting.or(ready);
     ready.clear();
@@ -82,12 +89,22 @@ public final class ItemFront {
     return wereReady.get(index);
   }
 
+  /** Whether the task may not start until its item is heard of. It may have been claimed. */
   public boolean awaits(long index) {
-    return awaiting.get((int) index);
+    return awaiting.get((int) index) || wereReady.get((int) index);
   }
 
+  /** The tasks that it {@link #awaits}. */
   public int[] awaiting() {
-    return awaiting.stream().toArray();
+    return IntStream.concat(awaiting.stream(), wereReady.stream()).distinct().toArray();
+  }
+
+  public boolean isUnclaimed(int index) {
+    return awaiting.get(index) || ready.get(index);
+  }
+
+  public boolean anyInDoubt() {
+    return !wereReady.isEmpty();
   }
 
   public boolean anyAwaits() {
@@ -108,6 +125,7 @@ public final class ItemFront {
 
   /** Its item has succeeded. */
   public void release(int index) {
+    wereReady.clear(index);
     if (awaiting.get(index)) {
       awaiting.clear(index);
       ready.set(index);
@@ -122,5 +140,6 @@ public final class ItemFront {
   public void remove(long index) {
     awaiting.clear((int) index);
     ready.clear((int) index);
+    wereReady.clear((int) index);
   }
 }

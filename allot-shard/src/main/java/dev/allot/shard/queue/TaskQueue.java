@@ -49,7 +49,7 @@ public final class TaskQueue {
   /** Tasks that were claimed once and wait again. They go first. */
   public final Set<TaskRef> returned = new LinkedHashSet<>();
 
-  /** Tasks that failed, and are not yet due to be tried again. */
+  /** Tasks that were claimed once, and are not yet due to be tried again. */
   public final Set<TaskRef> pausing = new LinkedHashSet<>();
 
   /** Null until a task of it fails. */
@@ -236,7 +236,19 @@ public final class TaskQueue {
     return items != null
         && (gate.open() || (items.early && awaitsJobs()))
         && !items.asked
-        && items.anyAwaits();
+        && (items.anyAwaits() || items.anyInDoubt());
+  }
+
+  /** Puts a task that was claimed once in line, unless it {@link #awaitsItem} again. */
+  public void takeBack(TaskRef task) {
+    returned.remove(task);
+    pausing.remove(task);
+    (awaitsItem(task.index()) ? pausing : returned).add(task);
+  }
+
+  /** Whether a task that was claimed once waits again. */
+  public boolean hasBack(TaskRef task) {
+    return returned.contains(task) || pausing.contains(task);
   }
 
   /** Whether later tasks of its kind need a new queue. */

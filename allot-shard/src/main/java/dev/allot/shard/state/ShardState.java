@@ -600,7 +600,7 @@ public final class ShardState {
         queue.limit.inUse += sign;
       }
     } else if (sign > 0) {
-      queue.returned.add(claim.task());
+      queue.takeBack(claim.task());
     } else {
       queue.returned.remove(claim.task());
       queue.pausing.remove(claim.task());

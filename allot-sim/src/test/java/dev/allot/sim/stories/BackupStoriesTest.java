@@ -248,6 +248,41 @@ class BackupStoriesTest {
   }
 
   @Test
+  void anItemThatWasRunningWaitsForItsSourceToRunAgain() {
+    Stage stage = original(1, 12);
+    for (long item = 0; item < TASKS_PER_REQUEST; item++) {
+      stage.submit(List.of(inItem("source", item).sleepMs(20_000L).build()));
+    }
+    for (long item = 0; item < TASKS_PER_REQUEST; item++) {
+      stage.submit(List.of(inItem("next", item).sleepMs(60_000L).afterEach("source").build()));
+    }
+    SimulatedBackup backup =
+        SimulatedBackup.take(stage, shard -> stage.world.runForMs(shard == 1 ? 11_000 : 0));
+
+    Stage restored = empty(stage, 1, 5);
+    backup.restore(restored, () -> {});
+    restored.world.runForMs(120_000);
+
+    List<Stage.Run> again = PipelineStage.runsOf(restored, "source");
+    assertThat(again).isNotEmpty();
+    for (Stage.Run source : again) {
+      assertThat(PipelineStage.runsOf(restored, "next"))
+          .filteredOn(run -> itemOf(run).equals(itemOf(source)))
+          .singleElement()
+          .matches(run -> run.fromMs() >= source.toMs(), "began after its source");
+    }
+    assertThat(allTasks(restored)).allMatch(task -> task.state() == Task.State.SUCCEEDED);
+  }
+
+  private static String itemOf(Stage.Run run) {
+    return requireNonNull(run.request().key()).replaceFirst(".*:", "");
+  }
+
+  private static TaskRequest.Builder inItem(String job, long item) {
+    return TaskRequest.builder("a").job(job).key(job + ":" + item);
+  }
+
+  @Test
   void aTaskThatMayRunOnlyOnceDoesNotRunInTheRestoredPool() {
     Stage stage = original(1, 3);
     TaskRequest once = TaskRequest.builder("a").sleepMs(5_000L).atMostOnce(true).build();
