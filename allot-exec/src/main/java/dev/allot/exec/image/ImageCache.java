@@ -51,6 +51,17 @@ final class ImageCache implements AutoCloseable {
         throws IOException, ImageFailure, InterruptedException;
   }
 
+  /** A failure of the task in whose name the pull ran. The next task that waits pulls anew. */
+  static final class Refused extends IOException {
+    private static final long serialVersionUID = 1;
+    private final transient Source source;
+
+    Refused(Source source, Exception cause) {
+      super(cause);
+      this.source = source;
+    }
+  }
+
   private static final class Entry {
     final Map<String, Future<UnpackedImage>> byLogin = new HashMap<>();
     final Set<String> lanes = new HashSet<>();
@@ -109,7 +120,7 @@ final class ImageCache implements AutoCloseable {
     entry.bytes = bytes;
     entry.users++;
     return new ImageLease(
-        CompletableFuture.completedFuture(image),
+        () -> CompletableFuture.completedFuture(image),
         () -> bytes,
         () -> releaseResumed(key, entry, own));
   }
@@ -130,11 +141,47 @@ final class ImageCache implements AutoCloseable {
     Entry entry = entries.computeIfAbsent(content, _ -> new Entry());
     entry.forgetOldFailures();
     entry.lanes.add(lane);
-    Future<UnpackedImage> image =
-        entry.byLogin.computeIfAbsent(
-            login, _ -> threads.submit(() -> obtain(entry, lane, source)));
     entry.users++;
-    return new ImageLease(image, () -> entry.bytes, () -> release(entry));
+    return new ImageLease(
+        new Waiter(entry, lane, login, source), () -> entry.bytes, () -> release(entry));
+  }
+
+  /** One task's wait for the pull that its login shares. */
+  private final class Waiter implements ImageLease.Pull {
+    private final Entry entry;
+    private final String lane;
+    private final String login;
+    private final Source source;
+    private Future<UnpackedImage> pull;
+
+    Waiter(Entry entry, String lane, String login, Source source) {
+      this.entry = entry;
+      this.lane = lane;
+      this.login = login;
+      this.source = source;
+      pull = join();
+    }
+
+    private Future<UnpackedImage> join() {
+      return entry.byLogin.computeIfAbsent(
+          login, _ -> threads.submit(() -> obtain(entry, lane, source)));
+    }
+
+    @Override
+    public Future<UnpackedImage> present() {
+      synchronized (ImageCache.this) {
+        if (pull.state() != Future.State.FAILED
+            || !(pull.exceptionNow() instanceof Refused refused)) {
+          return pull;
+        }
+        entry.byLogin.remove(login, pull);
+        if (refused.source.equals(source)) {
+          return CompletableFuture.failedFuture(requireNonNull(refused.getCause()));
+        }
+        pull = join();
+        return pull;
+      }
+    }
   }
 
   private UnpackedImage obtain(Entry entry, String lane, Source source)

@@ -16,13 +16,18 @@ import org.jspecify.annotations.Nullable;
 public final class ImageLease implements AutoCloseable {
   private static final long LOOK_MS = 20;
 
-  private final Future<UnpackedImage> image;
+  /** The pull that the task waits for. Another may take its place. */
+  interface Pull {
+    Future<UnpackedImage> present();
+  }
+
+  private final Pull pull;
   private final Runnable release;
   private final LongSupplier bytes;
 
-  ImageLease(Future<UnpackedImage> image, LongSupplier bytes, Runnable release) {
+  ImageLease(Pull pull, LongSupplier bytes, Runnable release) {
     this.bytes = bytes;
-    this.image = image;
+    this.pull = pull;
     this.release = release;
   }
 
@@ -31,14 +36,16 @@ public final class ImageLease implements AutoCloseable {
       throws IOException, ImageFailure, InterruptedException {
     while (!stopWanted.getAsBoolean()) {
       try {
-        return image.get(LOOK_MS, TimeUnit.MILLISECONDS);
+        return pull.present().get(LOOK_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         // It is still on its way.
       } catch (ExecutionException e) {
         Throwable cause = requireNonNull(e.getCause());
         Throwables.throwIfInstanceOf(cause, ImageFailure.class);
-        Throwables.throwIfInstanceOf(cause, IOException.class);
-        throw new IOException(e);
+        if (!(cause instanceof ImageCache.Refused)) {
+          Throwables.throwIfInstanceOf(cause, IOException.class);
+          throw new IOException(e);
+        }
       }
     }
     return null;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Stopwatch;
+import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.FileSupply;
@@ -131,7 +132,14 @@ public final class PeerImages implements AutoCloseable {
         ImagePull pull = new ImagePull(folder, room);
         return pull.unpack(pull.fetch(new OciLayout(sent), image.tag()));
       } catch (ApiException e) {
-        throw new ImageFailure(e.error().message());
+        var failure = new ImageFailure(e.error().message());
+        if (e.error().code() == ApiError.Code.FORBIDDEN) {
+          throw new ImageCache.Refused(this, failure);
+        }
+        throw failure;
+      } catch (FileSupply.Away e) {
+        // The stable peers say the same of an attempt that was evicted.
+        throw new ImageCache.Refused(this, e);
       }
     }
   }

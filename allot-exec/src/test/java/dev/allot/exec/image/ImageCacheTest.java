@@ -45,6 +45,16 @@ class ImageCacheTest {
   }
 
   @Test
+  void aPullThatIsRefusedToOneTaskPassesToTheNext() throws Exception {
+    ImageLease cancelled = take("sent", "one", -1);
+    ImageLease waiting = take("sent", "one", 10);
+
+    assertThat(rootOf(waiting)).exists();
+    assertThatThrownBy(() -> rootOf(cancelled)).hasMessage("that attempt is over");
+    assertThat(rootOf(take("sent", "one", 10))).isEqualTo(rootOf(waiting));
+  }
+
+  @Test
   void theOldestImageThatNoTaskHasMakesRoom() throws Exception {
     Path held = rootOf(take("held", "one", 30));
     Path recent = useOnce("recent");
@@ -150,6 +160,9 @@ class ImageCacheTest {
           public UnpackedImage pull(Path own, ImagePull.Room room)
               throws IOException, ImageFailure, InterruptedException {
             pulls.incrementAndGet();
+            if (bytes < 0) {
+              throw new ImageCache.Refused(this, new ImageFailure("that attempt is over"));
+            }
             Files.createDirectory(own);
             room.take(bytes);
             if (content.startsWith("crowded") && crowd.getCount() > 0) {
