@@ -429,7 +429,7 @@ public final class ViewDraft {
     dropRevoked(poolConfig);
     Roster roster = roster();
     List<PeerId> voters = sameMembers() ? base.voterIds() : nextVoters(roster, sitting);
-    List<Member> cordons = presentCordons(poolConfig, roster);
+    List<Member> cordons = cordonsWithNewcomers(presentCordons(poolConfig, roster), roster);
     if (!cordons.equals(poolConfig.cordons())) {
       ofConfig.add(new ConfigAmendment.CordonsMoved(cordons));
       poolConfig = poolConfig.amend(ofConfig.getLast(), base.slots());
@@ -584,6 +584,41 @@ public final class ViewDraft {
                     .filter(now -> differ(now, cordon))
                     .orElse(cordon))
         .toList();
+  }
+
+  /**
+   * Each enrolment draws a new disk and node id, so only its host's name ties a worker with a join
+   * token to a cordon. A host may run several peers, and the name may be false. So a cordon leaves
+   * its own peer only for one at the same address.
+   */
+  private List<Member> cordonsWithNewcomers(List<Member> present, Roster roster) {
+    List<Member> cordons = new ArrayList<>(present);
+    for (Member peer : changed.values()) {
+      if (base.member(peer.id()) != null || cordons.stream().anyMatch(peer::samePeerAs)) {
+        continue;
+      }
+      for (Member cordon : present) {
+        if (!cordon.host().equals(peer.host())
+            || (peer.credential() == null && cordon.credential() == null)) {
+          continue;
+        }
+        if (cordon.address().equals(peer.address())) {
+          cordons.remove(cordon);
+        } else if (isKnown(peer) || roster.livesOf(cordon).stream().anyMatch(Member::sound)) {
+          continue;
+        }
+        cordons.add(peer);
+        break;
+      }
+    }
+    return List.copyOf(cordons);
+  }
+
+  private boolean isKnown(Member peer) {
+    return !peer.newDisk()
+        && (peer.credential() == null
+            || !base.roster().livesOf(peer).isEmpty()
+            || base.formerWorkers().stream().anyMatch(peer::samePeerAs));
   }
 
   /** Data formats before 5 have no node ids, and their cordons are of an address and a host too. */

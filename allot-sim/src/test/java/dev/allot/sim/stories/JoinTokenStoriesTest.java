@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.LedgerReport;
+import dev.allot.api.Peers;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Revocation;
@@ -92,6 +93,22 @@ class JoinTokenStoriesTest {
     assertThat(stage.runs(_ -> true))
         .allMatch(
             run -> run.machine().equals(thief.machine()) == run.request().lane().equals("rented"));
+  }
+
+  @Test
+  void aCordonOutlastsAnEmptyFolderAndANewToken() {
+    stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(honest.name(), true, reply));
+    honest.machine().crash();
+    honest.machine().disk().wipe();
+    stage.pool.joinByToken(honest, stage.pool.addJoinToken("next", "own", BOUNDS));
+    stage.pool.start(honest);
+    String id = stage.submit(1, sleep("own", 100)).getFirst();
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
+    stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(honest.name(), false, reply));
+    stage.world.runForMs(5_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   @Test
