@@ -1717,7 +1717,7 @@ components:
       required: [lanes]
       properties:
         lanes: {type: object, additionalProperties: {$ref: "#/components/schemas/Lanes.Node"}}
-        retention: {type: string, description: "How long results and keys are kept, from `10s` to `3650d`. Left out of a request, it stays as it is; left out of a reply, it is `7d`."}
+        retention: {type: string, description: "How long results and keys are kept, from `10s` to `3650d`. Left out of a request, it stays as it is."}
         partial: {type: boolean, description: "This is only what a team's token may see, and cannot be applied."}
     Lanes.Node:
       type: object

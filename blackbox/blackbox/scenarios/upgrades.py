@@ -46,7 +46,8 @@ def _books(stage: Stage, printed: str) -> Json:
     output = stage.ask("GET", f"/v1/tasks/{printed}/output").reply
     jobs = [stage.ask("GET", "/v1/jobs", lane=lane).reply for lane in ("web", "held")]
     return {
-        "lanes": stage.ask("GET", "/v1/lanes").reply,
+        # 0.9.0 leaves out the default retention.
+        "lanes": {"retention": "7d"} | stage.ask("GET", "/v1/lanes").reply,
         "tokens": stage.ask("GET", "/v1/tokens").reply,
         "jobs": [_implied(job) | _lasting(job) for reply in jobs for job in reply["jobs"]],
         "usage": {u["lane"]: sum(u["received_ms"]) for u in usage if u["lane"].startswith("web")},

@@ -248,11 +248,11 @@ public record PoolConfig(
     return cordons.stream().anyMatch(peer::samePeerAs);
   }
 
-  /** The lane file that is in force. */
+  /**
+   * The lane file that is in force. It names the retention, which a file without one would keep.
+   */
   public Lanes toLanes() {
-    return new Lanes(
-        lanes.toLanes().lanes(),
-        retentionMs == DEFAULT_RETENTION_MS ? null : Times.format(retentionMs));
+    return new Lanes(lanes.toLanes().lanes(), Times.format(retentionMs));
   }
 
   /**

@@ -138,7 +138,7 @@ class LaneStoriesTest {
 
     Lanes withoutIdle = new Lanes(Map.of("a", lane(1)));
     assertThat(stage.<Lanes>call((api, reply) -> api.setLanes(withoutIdle, reply)))
-        .isEqualTo(withoutIdle);
+        .isEqualTo(new Lanes(withoutIdle.lanes(), "7d"));
   }
 
   @Test
@@ -190,6 +190,17 @@ class LaneStoriesTest {
 
     assertThat(apply(Map.of("a", lane(2))).retention()).isEqualTo("1h30m");
     assertThat(stage.view().poolConfig().retentionMs()).isEqualTo(5_400_000);
+  }
+
+  @Test
+  void aSavedFileBringsBackTheDefaultRetention() {
+    Lanes saved = stage.view().poolConfig().toLanes();
+    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(saved.lanes(), "10s"), reply));
+
+    stage.<Lanes>call((api, reply) -> api.setLanes(saved, reply));
+
+    assertThat(stage.view().poolConfig().retentionMs())
+        .isEqualTo(Lanes.DEFAULT_RETENTION.toMillis());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.allot.cli.command.pool;
 
 import dev.allot.api.Lanes;
+import dev.allot.api.Times;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.OperatorKey;
 import dev.allot.cli.command.Subcommand;
@@ -34,7 +35,12 @@ public final class LanesApplyCommand extends Subcommand {
   public Integer call() throws IOException {
     Lanes wanted = LaneFile.read(file, err());
     AllotClient client = connection.open(host(), key.file);
-    LaneShares.printChange(client.lanes(), client.admin().previewForcedLanes(wanted), out());
+    Lanes present = client.lanes();
+    String retention = LaneShares.retention(present);
+    if (wanted.retention() == null && !Lanes.DEFAULT_RETENTION.equals(Times.parse(retention))) {
+      out().println("Results are still kept for " + retention + ", as the file sets no retention.");
+    }
+    LaneShares.printChange(present, client.admin().previewForcedLanes(wanted), out());
     if (dryRun) {
       if (!force) {
         client.previewLanes(wanted);
