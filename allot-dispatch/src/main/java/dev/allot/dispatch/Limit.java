@@ -34,6 +34,11 @@ record Limit(Lane lane, Currency currency, long permits, long permitsForSlot) {
     return Math.min(permits, slots * permitsForSlot);
   }
 
+  /** A run that is wider than the whole limit, as after that was lowered, goes on alone. */
+  boolean coversAdoption(long unused, long slots) {
+    return unused >= price(slots);
+  }
+
   long slotsFor(long unused) {
     return currency.neverSlowed() && unused == permits ? Long.MAX_VALUE : unused / permitsForSlot;
   }

@@ -53,7 +53,7 @@ final class PermitPulls {
             plea -> {
               boolean covered = true;
               for (Limit limit : limits.limitsOn(plea.lane(), plea.shape().neverSlowed())) {
-                covered &= limit.slotsFor(limits.usable(owned, limit)) >= plea.slots();
+                covered &= limit.coversAdoption(limits.usable(owned, limit), plea.slots());
                 long lacking = limit.price(plea.slots()) - limits.unused(owned, limit);
                 if (lacking > 0) {
                   adoptionAsks.ask(

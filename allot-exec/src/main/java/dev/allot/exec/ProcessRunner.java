@@ -3,6 +3,7 @@ package dev.allot.exec;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Suppliers;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
@@ -66,10 +67,12 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -124,9 +127,14 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private volatile boolean lacksNamespaces;
   private volatile long briefEndAtNanos = System.nanoTime() - BRIEF_NANOS;
   private volatile boolean mayKeepRuns;
+  private final Supplier<RunSearch> earlierRuns;
   private List<FoundRun> found = List.of();
   private final CompletableFuture<FileSupply> filesKnown = new CompletableFuture<>();
   private final AtomicReference<List<RecoveredRun>> recovered = new AtomicReference<>(List.of());
+
+  /** Recovered runs whose files of output have no names yet, which only the worker knows. */
+  private final AtomicInteger unnamed = new AtomicInteger();
+
   private volatile boolean keepsRuns;
   private volatile boolean leavesRuns;
 
@@ -153,6 +161,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     this.config = config;
     this.loop = loop;
     this.hidden = hidden;
+    earlierRuns = Suppliers.memoize(() -> new RunSearch(config.folder(), background, log));
     Integer givenMb = config.limits().memoryMb();
     long hostMb = Capacity.memoryMb(config.slots());
     memoryMb = givenMb != null ? givenMb : hostMb;
@@ -163,6 +172,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
             config.folder().resolve("output"),
             OutputStore.BUDGET_BYTES,
             () -> Instant.ofEpochMilli(NANOSECONDS.toMillis(System.nanoTime())),
+            lease.inTouch(),
             log);
   }
 
@@ -202,6 +212,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     return runner;
   }
 
+  /** What {@link #keepRuns} would take over. A process that ends before that leaves it unharmed. */
+  public List<RecoveredRun.Saved> findRuns() {
+    return earlierRuns.get().saved();
+  }
+
   /**
    * Lets runs outlive this process where they can, and takes over what the last one left. It
    * blocks, and must come before any command and before the peer asks to join, as the pool then
@@ -214,9 +229,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
     mayKeepRuns = obstacle == null;
     keepsRuns = config.slots() == 0;
-    var search = new RunSearch(config.folder(), background, log);
+    RunSearch search = earlierRuns.get();
     CellMaker.Inherited left = search.inherited();
     if (left == null) {
+      outputs.beginExpiry();
       return List.of();
     }
     Launcher made = null;
@@ -231,6 +247,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       left.vigil().close();
     }
     found = search.moveTo(made == null ? null : made.cellMaker());
+    unnamed.set(1 + (int) found.stream().filter(run -> run.saved().outcome() == null).count());
+    named();
     recovered.set(
         found.stream()
             .<RecoveredRun>map(run -> new Recovered(run, requireNonNull(owner)))
@@ -241,6 +259,12 @@ public final class ProcessRunner implements Runner, AutoCloseable {
         .filter(Objects::nonNull)
         .map(image -> Path.of(image.root()))
         .toList();
+  }
+
+  private void named() {
+    if (unnamed.decrementAndGet() == 0) {
+      outputs.beginExpiry();
+    }
   }
 
   @Override
@@ -275,6 +299,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     leavesRuns = true;
   }
 
+  @Override
+  public void leaveForGood() {
+    var _ = filesKnown.thenAccept(FileSupply::leaveForGood);
+  }
+
   private final class Recovered implements RecoveredRun {
     private final FoundRun found;
     private final Launcher owner;
@@ -297,11 +326,16 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     @Override
     public Run resume(Launch launch, Consumer<Exit> onExit) {
       admitPeer();
+      outputs.spare(launch);
+      named();
       return new Attempt(launch, found).go(launch.speed(), onExit);
     }
 
     @Override
     public void discard() {
+      if (saved().outcome() == null) {
+        named();
+      }
       background.execute(() -> found.destroy(owner.cellMaker()));
     }
   }
@@ -375,12 +409,12 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     Attempt(Launch launch, @Nullable FoundRun found) {
       awaitsFiles = found != null && launch.process().files() != null;
       atMostOnce = launch.policy().runsAtMostOnce();
-      output = outputs.create(launch);
+
       run =
           new CommandRun(
               launch,
               lease,
-              output,
+              outputs,
               ProcessRunner.this::answer,
               rightOfWay,
               files,
@@ -388,6 +422,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               farRanks,
               found == null ? new KeptRun(background, log) : found.kept,
               found);
+      output = run.output();
     }
 
     Attempt begin() {

@@ -121,6 +121,7 @@ final class OutputCopies {
 
   private long askedAtNanos;
   private long exitBeganAtNanos;
+  private boolean leaving;
 
   OutputCopies(
       Writer writer, OwedNotes notes, Executor threads, Ticker ticker, boolean mayVanish, Log log) {
@@ -318,6 +319,11 @@ final class OutputCopies {
         || debts.values().stream().anyMatch(debt -> !debt.lacksRoom && !debt.copies.isEmpty());
   }
 
+  /** Its disk goes with it, so from now on its exit waits for every copy. */
+  synchronized void leaveForGood() {
+    leaving = true;
+  }
+
   /** Whether this peer's exit should wait for copies. An exit asks again and again. */
   synchronized boolean holdsExit() {
     long nowNanos = ticker.read();
@@ -330,9 +336,30 @@ final class OutputCopies {
       }
     }
     askedAtNanos = nowNanos;
+    if (leaving) {
+      debts.values().stream()
+          .filter(debt -> debt.pauseSeconds > 0 || !writer.serves())
+          .filter(debt -> !debt.copies.isEmpty())
+          .findFirst()
+          .ifPresent(this::explainWait);
+      return owed > 0 || anyWait();
+    }
     return anyWait()
         && (mayVanish
             || nowNanos - movedAtNanos < EXIT_PATIENCE_NANOS
             || nowNanos - exitBeganAtNanos < LAST_TRY_NANOS);
+  }
+
+  private void explainWait(Debt debt) {
+    EndedStream first = debt.copies.getFirst().stream;
+    log.sayRarely(
+        "drain",
+        "the drain waits for %d copies of output, such as that of task %s, as %s; `allot drain --within` gives them up"
+            .formatted(
+                owed,
+                first.taskId(),
+                debt.lacksRoom
+                    ? "lane " + first.lane() + " has used its file_quota"
+                    : "the file store does not take them"));
   }
 }

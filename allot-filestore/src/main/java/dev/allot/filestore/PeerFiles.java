@@ -152,6 +152,14 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
+  public void leaveForGood() {
+    if (pool.hasFileStore()) {
+      output.useWholeQuotas();
+      copies.leaveForGood();
+    }
+  }
+
+  @Override
   public boolean owesOutput() {
     return copies.holdsExit();
   }

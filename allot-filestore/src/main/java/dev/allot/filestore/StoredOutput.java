@@ -81,6 +81,7 @@ public final class StoredOutput implements OutputCopies.Writer {
   private final boolean mayVanish;
   private final HeapBudget heap = HeapBudget.partOfHeap(HEAP_PARTS);
   private volatile EndedStream.@Nullable Source source;
+  private volatile boolean leaving;
 
   /** Objects that have passed their check. A reader asks for a stream in several pieces. */
   private final Cache<String, Copy> lately =
@@ -96,6 +97,11 @@ public final class StoredOutput implements OutputCopies.Writer {
 
   void takeFrom(EndedStream.Source files) {
     source = files;
+  }
+
+  /** As a worker's copies do, since this peer's disk is about to go too. */
+  void useWholeQuotas() {
+    leaving = true;
   }
 
   @Override
@@ -130,7 +136,7 @@ public final class StoredOutput implements OutputCopies.Writer {
   private boolean write(EndedStream stream, FileLane lane) throws IOException {
     List<Runner.Output> pieces =
         requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList();
-    return write(stream, lane, pieces, pool.self(), mayVanish);
+    return write(stream, lane, pieces, pool.self(), mayVanish || leaving);
   }
 
   /** The same for a stream of that peer. {@code onlyCopy} says that the peer may vanish. */

@@ -136,6 +136,11 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
+  public void leaveForGood() {
+    copies.leaveForGood();
+  }
+
+  @Override
   public boolean owesOutput() {
     return copies.holdsExit();
   }

@@ -63,6 +63,10 @@ class StoredOutputTest extends StoreCase {
 
   /** Each is that of one peer, just after a restart. */
   private OutputCopies peer(boolean mayVanish) throws IOException {
+    return peer(output(mayVanish), mayVanish);
+  }
+
+  private OutputCopies peer(StoredOutput output, boolean mayVanish) throws IOException {
     Ticker ticker =
         new Ticker() {
           @Override
@@ -71,7 +75,7 @@ class StoredOutputTest extends StoreCase {
           }
         };
     var notes = new OwedNotes(local.resolve("owed"), log);
-    var copies = new OutputCopies(output(mayVanish), notes, threads, ticker, mayVanish, log);
+    var copies = new OutputCopies(output, notes, threads, ticker, mayVanish, log);
     copies.inherit();
     return copies;
   }
@@ -228,6 +232,29 @@ class StoredOutputTest extends StoreCase {
     pass(2);
     peer.retry();
     assertThat(store.list(KEYS.outputs())).hasSize(1);
+  }
+
+  @Test
+  void aStablePeerThatDrainsUsesTheWholeQuotaAndWaitsForWhatStillLacksRoom() throws IOException {
+    StoredOutput output = output(false);
+    OutputCopies peer = peer(output, false);
+    String text = "x".repeat(100_000);
+    assertThat(peer.keep(print("1", text))).isEmpty();
+    assertThat(peer.keep(print("2", "y".repeat(2 << 20)))).isEmpty();
+
+    output.useWholeQuotas();
+    peer.leaveForGood();
+    for (int minute = 0; minute < 3; minute++) {
+      assertThat(peer.holdsExit()).isTrue();
+      peer.retry();
+      assertThat(peer.holdsExit()).isTrue();
+      pass(60);
+    }
+    assertThat(stored("1", text)).isEqualTo(text);
+
+    laneNow = new FileLane("a", 1, 1 << 30, HOUR_MS);
+    peer.retry();
+    assertThat(peer.holdsExit()).isFalse();
   }
 
   @Test

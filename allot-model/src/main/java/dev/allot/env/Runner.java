@@ -64,6 +64,9 @@ public interface Runner {
   /** Says that the process is about to end for a restart, and must not end the runs it keeps. */
   default void leaveRuns() {}
 
+  /** Says that the peer drains, so that the output on its disk will go with it. */
+  default void leaveForGood() {}
+
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 

@@ -137,10 +137,11 @@ public final class Node implements AutoCloseable {
     NettyLoop loop = own(new NettyLoop(crash));
     ProcessRunner runner = own(ProcessRunner.open(config.execConfig(), loop, log));
     expectEnd = runner::expectEnd;
+    KeptTasks.requireFit(config, runner.findRuns());
     List<Path> imagesInUse = runner.keepRuns();
     // A start that fails, as for a port that is still taken, must leave them to the next.
     leaveRuns = runner.hasRecovered() ? runner::leaveRuns : leaveRuns;
-    TokenWorker.checkKindOfIdentity(config, runner.hasRecovered());
+    TokenWorker.forgetUnlessJoining(config);
     Front front =
         keyHolder != null
             ? keyHolder

@@ -16,23 +16,15 @@ import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** The front of a worker that joins by token. It has no key but its own, and serves no API. */
 record TokenWorker(OwnCredential credential, NodeConfig.Joining options) implements Front {
-  /** Between a key and a token it becomes a new peer, which could only kill the last one's runs. */
-  static void checkKindOfIdentity(NodeConfig config, boolean hasRuns) throws IOException {
-    Path credential = config.data().resolve(OwnCredential.FILE);
-    boolean byToken = config.joining() != null;
-    if (hasRuns && Files.exists(credential) != byToken) {
-      throw new MisconfiguredException(
-          "its last process has left tasks, which a change to %s would kill; start it as before, and end it with `allot stop` first"
-              .formatted(byToken ? "--join-token" : "--key"));
-    }
-    if (!byToken) {
-      Files.deleteIfExists(credential);
+  /** A folder that is used with the pool key again is a new peer's. */
+  static void forgetUnlessJoining(NodeConfig config) throws IOException {
+    if (config.joining() == null) {
+      Files.deleteIfExists(config.data().resolve(OwnCredential.FILE));
     }
   }
 

@@ -160,6 +160,7 @@ public final class Peer implements Network.Listener {
     }
     draining = true;
     onExit = then;
+    world.runner().leaveForGood();
     if (present.membership.mayBeListed() || world.store().exists()) {
       prepareToLeave(present);
     } else {
@@ -270,7 +271,9 @@ public final class Peer implements Network.Listener {
   }
 
   private void ended() {
-    if (present.membership.drained()) {
+    // A draining worker may be removed for a silence, and its work must not end with that.
+    boolean done = idleWatch != null || (orphans.isEmpty() && !world.runner().outputAwaited());
+    if (present.membership.drained() && (done || !config.workerOnly())) {
       exit(Exit.DRAINED);
     } else if (idleWatch != null) {
       exit(Exit.STOPPED);

@@ -50,21 +50,17 @@ final class Devices {
             });
   }
 
-  /** An earlier process may have had others. */
-  boolean includes(Map<String, List<String>> names) {
-    return names.entrySet().stream()
-        .allMatch(
-            kind ->
-                free.containsKey(kind.getKey())
-                    && free.get(kind.getKey()).containsAll(kind.getValue()));
-  }
-
-  /** For a task that has its devices already. */
+  /** For a task that has its devices already. It keeps any that this process does not give out. */
   void inherit(Tenant task, Map<String, List<String>> names) {
-    if (!task.devices().isEmpty()) {
-      held.put(task, names);
-      names.forEach((kind, taken) -> requireNonNull(free.get(kind)).removeAll(taken));
-    }
+    free.forEach(
+        (kind, ofKind) -> {
+          List<String> own =
+              names.getOrDefault(kind, List.of()).stream().filter(ofKind::contains).toList();
+          if (!own.isEmpty()) {
+            held.computeIfAbsent(task, _ -> new TreeMap<>()).put(kind, own);
+            ofKind.removeAll(own);
+          }
+        });
   }
 
   void remove(Tenant task) {

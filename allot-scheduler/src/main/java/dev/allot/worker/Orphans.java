@@ -71,6 +71,10 @@ public final class Orphans {
     }
   }
 
+  public boolean isEmpty() {
+    return runs.isEmpty() && ended.isEmpty();
+  }
+
   /** Goes on once the next process would find each run or its outcome, or else after a while. */
   public void whenSettled(Runnable next) {
     settleBy(loop.nowMs() + MOST_SETTLING_MS, next);

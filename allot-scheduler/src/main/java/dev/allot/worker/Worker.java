@@ -136,11 +136,11 @@ public final class Worker {
       var claim = Codec.PLAIN.decode(saved.claim(), KeptRuns.KeptClaim.class);
       Assignment assignment = claim.assignment();
       byte[] outcome = saved.outcome();
-      boolean fits = assignment.slots() <= slots && devices.includes(claim.devices());
-      if (router.view().level() < OwnerMessage.Orphan.FROM_LEVEL || (outcome == null && !fits)) {
+      if (router.view().level() < OwnerMessage.Orphan.FROM_LEVEL) {
         found.discard();
         return;
       }
+
       if (outcome == null) {
         orphans.keep(Execution.recovered(lasting, runner, claim, found, lease));
       } else {

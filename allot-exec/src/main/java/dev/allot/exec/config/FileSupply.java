@@ -52,6 +52,9 @@ public interface FileSupply {
     return false;
   }
 
+  /** From now on copies may fill their lanes' quotas, and the exit waits for every one. */
+  default void leaveForGood() {}
+
   /** Whether this peer's exit should wait for copies of output. An exit asks again and again. */
   default boolean owesOutput() {
     return false;

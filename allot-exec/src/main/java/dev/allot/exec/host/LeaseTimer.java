@@ -1,5 +1,6 @@
 package dev.allot.exec.host;
 
+import com.google.common.base.Ticker;
 import dev.allot.exec.linux.Descriptor;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,9 @@ public final class LeaseTimer implements AutoCloseable {
 
   private long renewedAtNanos = lapsedAtNanos;
 
+  private long inTouchUntilNanos;
+  private long outOfTouchNanos;
+
   /**
    * @param freezes false if the janitor has no freezer, and so kills
    */
@@ -34,6 +38,8 @@ public final class LeaseTimer implements AutoCloseable {
   /** Until the first call, it never lapses. */
   public synchronized void renew(long forNanos) {
     long now = System.nanoTime();
+    outOfTouchNanos = now - inTouchNanos(now);
+    inTouchUntilNanos = now + forNanos;
     if (lapsed(now)) {
       if (freezes && forNanos == 0) {
         return;
@@ -44,6 +50,22 @@ public final class LeaseTimer implements AutoCloseable {
     granted = true;
     endsAtNanos = now + forNanos + (freezes ? 0 : KILL_DELAY_NANOS);
     set();
+  }
+
+  /** A clock that runs only while the peer is in touch with its pool. */
+  public Ticker inTouch() {
+    return new Ticker() {
+      @Override
+      public long read() {
+        synchronized (LeaseTimer.this) {
+          return inTouchNanos(System.nanoTime());
+        }
+      }
+    };
+  }
+
+  private long inTouchNanos(long now) {
+    return now - outOfTouchNanos - (granted ? Math.max(0, now - inTouchUntilNanos) : 0);
   }
 
   private boolean lapsed(long now) {

@@ -66,10 +66,6 @@ public record Vigil(Descriptor file) implements AutoCloseable {
     file.writeAt(PATIENCE, time(patience.plusNanos(1)));
   }
 
-  public long patienceNanos() throws IOException {
-    return read(PATIENCE);
-  }
-
   /** By the monotonic clock. */
   public long frozenAtNanos() throws IOException {
     return read(FROZEN_AT);

@@ -77,9 +77,6 @@ public final class FoundRun {
       long frozenAtNanos = Math.max(timed.savedAtNanos(), vigil.frozenAtNanos());
       timed = new KeptRun.TimedProgress(timed.progress(), timed.savedAtNanos(), frozenAtNanos);
       saved.putRecord(Slot.PROGRESS, timed);
-    } else if (System.nanoTime() - timed.frozenAtNanos() > vigil.patienceNanos()) {
-      // Or else a peer that fails at each start would keep it for ever.
-      throw new IOException("its wait is over");
     }
     return timed;
   }

@@ -1,5 +1,6 @@
 package dev.allot.exec.keep;
 
+import dev.allot.env.RecoveredRun;
 import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.Vigil;
@@ -82,6 +83,10 @@ public final class RunSearch {
     log.say(LOST + cause.getMessage());
     reached.holder().dismiss();
     reached.held().forEach(Descriptor::close);
+  }
+
+  public List<RecoveredRun.Saved> saved() {
+    return runs.stream().map(FoundRun::saved).toList();
   }
 
   /** Null if there is nothing to inherit. */

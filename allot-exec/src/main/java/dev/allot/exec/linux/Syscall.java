@@ -18,6 +18,7 @@ public enum Syscall {
   EXECVE(59, 221),
   EXIT_GROUP(231, 94),
   FACCESSAT(269, 48),
+  FALLOCATE(285, 47),
   FCHMOD(91, 52),
   FCHOWN(93, 55),
   FCNTL(72, 25),

@@ -20,6 +20,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,13 @@ final class OutputArchive {
   private final Map<String, Kept> byName = new HashMap<>();
   private long keptBytes;
 
+  /**
+   * The files of runs that have outlived their peer, which must not expire as if those had ended.
+   */
+  private final Set<String> open = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean knowsOpenFiles;
+
   /** Null until it is loaded. A file's time is a reading of this. */
   private @Nullable RunningTime time;
 
@@ -110,17 +119,33 @@ final class OutputArchive {
   /** Makes the lane's folder, and returns the path of a new file in it. */
   Path prepare(String lane, String name) throws IOException {
     load();
-    withdraw(folderOf(lane).resolve(name));
+    withdraw(name);
     Folders.create(folder, "rwx------");
     return Folders.create(folderOf(lane), "rwx------").resolve(name);
   }
 
-  /** The file of a run that has outlived its peer must not expire as if that had ended. */
-  private synchronized void withdraw(Path file) {
-    Kept open = byName.get(file.getFileName().toString());
-    if (open != null && open.path().equals(file)) {
-      forget(open);
+  /** It takes no lock, which a slow disk could hold. */
+  void spare(String name) {
+    open.add(name);
+  }
+
+  /** Until this, nothing is deleted. Call it once all open files are spared. */
+  void beginExpiry() {
+    knowsOpenFiles = true;
+  }
+
+  private synchronized void withdraw(String name) {
+    open.remove(name);
+    Kept kept = byName.get(name);
+    if (kept != null) {
+      forget(kept);
     }
+  }
+
+  private boolean mayDelete() {
+    boolean known = knowsOpenFiles;
+    List.copyOf(open).forEach(this::withdraw);
+    return known;
   }
 
   synchronized void add(String lane, String name, long size) {
@@ -150,6 +175,9 @@ final class OutputArchive {
 
   synchronized void expire() {
     requireNonNull(time).advance();
+    if (!mayDelete()) {
+      return;
+    }
     long tooOldMs = time.nowMs() - LIFE.toMillis();
     for (Shelf shelf : List.copyOf(shelves.values())) {
       while (!shelf.oldestFirst.isEmpty() && shelf.oldestFirst.getFirst().endedAtMs < tooOldMs) {
@@ -165,7 +193,7 @@ final class OutputArchive {
   }
 
   private void trim() {
-    while (keptBytes > budgetBytes) {
+    while (mayDelete() && keptBytes > budgetBytes) {
       dropOldest(Collections.max(shelves.values(), Comparator.comparingLong(each -> each.bytes)));
     }
   }

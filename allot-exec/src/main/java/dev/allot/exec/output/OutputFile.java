@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The file is never synced, so after a power cut only its checksum tells that it is sound. Until
  * it is ended, that covers the blocks that can be read, and leaves out the ring's oldest block,
  * which is overwritten before the header says so. Only the writer can still read that block.
+ *
+ * <p>What was printed while the disk failed is a <em>gap</em>, whose bounds follow the ring.
  */
 public final class OutputFile implements Closeable {
   public static final int HEAD_BYTES = 1 << 20;
@@ -36,6 +39,11 @@ public final class OutputFile implements Closeable {
   private static final int ENDED = 3;
   private static final int OPEN = 4;
 
+  /** Added to the state. */
+  private static final int WITH_GAP = 8;
+
+  private static final long GAP_AT = HEADER_BYTES + HEAD_BYTES + RING_BYTES;
+
   private final RandomAccessFile file;
   private final boolean writing;
   private final int[] blockChecksums = new int[(HEAD_BYTES + RING_BYTES) / BLOCK_BYTES];
@@ -43,6 +51,10 @@ public final class OutputFile implements Closeable {
   private int checksum;
   private int state = OPEN;
   private long totalBytes;
+  private long gapFrom;
+
+  /** 0 if it has none. */
+  private long gapTo;
 
   private OutputFile(RandomAccessFile file, boolean writing) {
     this.file = file;
@@ -50,6 +62,11 @@ public final class OutputFile implements Closeable {
   }
 
   static OutputFile create(Path path) throws IOException {
+    Files.deleteIfExists(path);
+    return forWriting(path);
+  }
+
+  private static OutputFile forWriting(Path path) throws IOException {
     return new OutputFile(new RandomAccessFile(path.toFile(), "rw"), true);
   }
 
@@ -57,11 +74,15 @@ public final class OutputFile implements Closeable {
     return readHeader(new OutputFile(new RandomAccessFile(path.toFile(), "r"), false));
   }
 
-  /** For appending to one that an earlier process left open, since the machine's start. */
+  /**
+   * For going on with one that an earlier process left, open or ended, since the machine's start.
+   */
   static OutputFile reopen(Path path) throws IOException {
-    OutputFile opened = readHeader(create(path));
+    OutputFile opened = readHeader(forWriting(path));
+    opened.state = OPEN;
     try {
       opened.sumBlocks(opened.blockChecksums, opened.lastBlock);
+      opened.checksum = Arrays.hashCode(opened.blockChecksums);
       return opened;
     } catch (IOException e) {
       opened.close();
@@ -78,6 +99,15 @@ public final class OutputFile implements Closeable {
       opened.checksum = opened.file.readInt();
       opened.state = opened.file.readInt();
       opened.totalBytes = Math.max(0, opened.file.readLong());
+      if ((opened.state & WITH_GAP) != 0) {
+        opened.state -= WITH_GAP;
+        opened.file.seek(GAP_AT);
+        opened.gapFrom = opened.file.readLong();
+        opened.gapTo = opened.file.readLong();
+        // A crash may have come between a longer gap and its header.
+        opened.totalBytes = Math.max(opened.totalBytes, opened.gapTo);
+        opened.checksum -= opened.checksumOfGap();
+      }
       return opened;
     } catch (IOException e) {
       opened.close();
@@ -105,6 +135,27 @@ public final class OutputFile implements Closeable {
     }
   }
 
+  /** Gives up the bytes before that offset, and those since any earlier gap. */
+  void skipTo(long offset) throws IOException {
+    long from = hasGap() ? gapFrom : totalBytes;
+    file.seek(GAP_AT);
+    file.write(ByteBuffer.allocate(2 * Long.BYTES).putLong(from).putLong(offset).array());
+    gapFrom = from;
+    gapTo = offset;
+    totalBytes = offset;
+    lastBlock.reset();
+    sumBlocks(blockChecksums, lastBlock);
+    checksum = Arrays.hashCode(blockChecksums);
+  }
+
+  boolean hasGap() {
+    return gapTo != 0;
+  }
+
+  private int checksumOfGap() {
+    return Long.hashCode(gapFrom) + 31 * Long.hashCode(gapTo);
+  }
+
   /** Records that nothing follows. */
   void end() throws IOException {
     checksum = checksumOfContents();
@@ -130,11 +181,15 @@ public final class OutputFile implements Closeable {
     if (start == totalBytes && open) {
       return null;
     }
-    if (start >= HEAD_BYTES) {
-      start = Math.max(start, totalBytes - RING_BYTES + (open && !writing ? BLOCK_BYTES : 0));
+    long ringFrom = totalBytes - RING_BYTES + (open && !writing ? BLOCK_BYTES : 0);
+    start = start >= HEAD_BYTES ? Math.max(start, ringFrom) : start;
+    if (start >= gapFrom && start < gapTo) {
+      return read(gapTo);
     }
+    long end = start < gapFrom ? gapFrom : totalBytes;
     // The head and the ring are whole pieces, so no piece wraps.
-    byte[] bytes = new byte[(int) Math.min(totalBytes - start, PIECE_BYTES - start % PIECE_BYTES)];
+    byte[] bytes = new byte[(int) Math.min(end - start, PIECE_BYTES - start % PIECE_BYTES)];
+
     file.seek(position(start));
     file.readFully(bytes);
     return new Runner.Output(start, bytes, !open && start + bytes.length == totalBytes);
@@ -151,7 +206,8 @@ public final class OutputFile implements Closeable {
 
   void writeHeader() throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    file.getChannel().write(header.putInt(checksum).putInt(state).putLong(totalBytes).flip(), 0);
+    header.putInt(checksum + checksumOfGap()).putInt(state + (hasGap() ? WITH_GAP : 0));
+    file.getChannel().write(header.putLong(totalBytes).flip(), 0);
   }
 
   private int checksumOfContents() throws IOException {

@@ -1,5 +1,6 @@
 package dev.allot.exec.output;
 
+import com.google.common.base.Ticker;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Tail;
 import dev.allot.env.Runner;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * {@link OutputFile}.
  *
  * <p>The file drops the middle of a long stream. A <em>reader</em> must lose nothing, so while
- * there is one the command is held back as by a full pipe. A reader that stops asking is forgotten.
+ * there is one the command is held back as by a full pipe. A reader that stops asking is forgotten,
+ * by the run's own clock.
+ *
+ * <p>While the disk fails, the log is <em>behind</em>: the task goes on, and only its tail is kept.
  */
 public final class OutputLog {
   /** Longer than a client's patience, so that a reader outlasts the loss of the peer it calls. */
@@ -32,6 +37,7 @@ public final class OutputLog {
   static final int MOST_UNREAD_BYTES = OutputFile.RING_BYTES - (2 << 20);
 
   private static final int MOST_WAITING_QUERIES = 16;
+  private static final long RETRY_MS = 250;
 
   /** Where the stream's file goes, if it comes to one. */
   interface Place {
@@ -43,6 +49,7 @@ public final class OutputLog {
 
   private final Place place;
   private final InstantSource clock;
+  private final Ticker runClock;
   private final Executor callbacks;
   private final Log log;
   private final OutputTail tail = new OutputTail();
@@ -55,27 +62,39 @@ public final class OutputLog {
   private long servedUpTo;
   private long readerUntilMs;
   private boolean released;
-  private volatile boolean diskFailed;
+  private boolean behind;
+  private long retryAtMs;
   private boolean ended;
 
-  OutputLog(Place place, boolean followed, InstantSource clock, Executor callbacks, Log log) {
+  OutputLog(
+      Place place,
+      boolean followed,
+      InstantSource clock,
+      Ticker runClock,
+      Executor callbacks,
+      Log log) {
+    this.runClock = runClock;
     this.place = place;
     this.clock = clock;
     this.callbacks = callbacks;
     this.log = log;
-    readerUntilMs = followed ? clock.millis() + READER_LEASE.toMillis() : 0;
+    readerUntilMs = followed ? runMs() + READER_LEASE.toMillis() : Long.MIN_VALUE;
+  }
+
+  private long runMs() {
+    return TimeUnit.NANOSECONDS.toMillis(runClock.read());
   }
 
   /**
    * Takes all of the buffer. Returns false if the caller should read no more of the command's pipe
-   * until {@link #whenRoom}. If the disk fails, the log ends there and the task goes on.
+   * until {@link #whenRoom}.
    */
   synchronized boolean append(ByteBuffer output) {
     if (tail.totalBytes() + output.remaining() > Tail.MAX_BYTES) {
-      moveToDisk();
+      keepOnDisk();
     }
     tail.append(output);
-    if (file != null && !diskFailed) {
+    if (file != null && !behind) {
       try {
         file.append(output);
       } catch (IOException e) {
@@ -89,50 +108,85 @@ public final class OutputLog {
 
   /** Puts all of it in its file, however short, where a later process finds it. */
   synchronized void keepOnDisk() {
-    moveToDisk();
+    if (behind ? clock.millis() >= retryAtMs : file == null) {
+      catchUp();
+    }
+  }
+
+  /** Gives the file what it lacks, as far as the tail still has that. */
+  private void catchUp() {
+    byte[] latest = tail.bytes();
+    long latestFrom = tail.totalBytes() - latest.length;
     try {
-      if (file != null && !diskFailed) {
-        file.writeHeader();
+      file = file != null ? file : OutputFile.create(place.prepare());
+      if (file.totalBytes() < latestFrom) {
+        file.skipTo(latestFrom);
       }
+      file.append(ByteBuffer.wrap(latest).position((int) (file.totalBytes() - latestFrom)));
+      file.writeHeader();
+      behind = false;
     } catch (IOException e) {
       failed(e);
     }
   }
 
-  /** Null if it has outgrown the memory. */
-  synchronized byte @Nullable [] whole() {
-    return isInMemory() ? tail.bytes() : null;
+  /** The stream's last bytes, which are all of it while it {@link #isInMemory}. */
+  synchronized byte[] latest() {
+    return tail.bytes();
   }
 
   synchronized boolean isInMemory() {
-    return file == null && !diskFailed;
+    return file == null && !behind;
   }
 
-  /** Goes on with that file. */
-  synchronized void reopen() throws IOException {
-    file = OutputFile.reopen(place.prepare());
-    long offset = Math.max(0, file.totalBytes() - Tail.MAX_BYTES);
-    tail.skip(offset);
-    for (Runner.Output piece; (piece = file.read(offset)) != null; offset = tail.totalBytes()) {
-      tail.append(ByteBuffer.wrap(piece.bytes()));
+  synchronized boolean isBehind() {
+    return behind;
+  }
+
+  /** Whether its file lacks bytes that a sound disk would have kept. */
+  synchronized boolean hasGap() {
+    return behind || (file != null && file.hasGap());
+  }
+
+  /** Goes on with that file. Returns false if it is missing or damaged. */
+  synchronized boolean reopen() {
+    try {
+      file = OutputFile.reopen(place.prepare());
+    } catch (IOException e) {
+      log.say("a kept task's earlier output is lost: " + e);
+      return false;
     }
+    tail.skipTo(file.totalBytes() - Tail.MAX_BYTES);
+    try {
+      for (Runner.Output piece; (piece = file.read(tail.totalBytes())) != null; ) {
+        tail.skipTo(piece.offset());
+        tail.append(ByteBuffer.wrap(piece.bytes()));
+      }
+    } catch (IOException e) {
+      failed(e);
+    }
+    tail.skipTo(file.totalBytes());
+    return true;
   }
 
-  /** It takes no lock, which a slow disk could hold. */
-  boolean diskFailed() {
-    return diskFailed;
+  /** Goes on from that offset, if it has not come so far. What lies between is lost. */
+  synchronized void skipTo(long offset) {
+    if (offset > tail.totalBytes()) {
+      tail.skipTo(offset);
+      catchUp();
+    }
   }
 
   /** Runs the action once, on a thread of the store. */
   synchronized void whenRoom(Runnable action) {
-    heldSinceMs = clock.millis();
+    heldSinceMs = runMs();
     onRoom = action;
     wake();
   }
 
   /** How long in all it had no room. It takes no lock, which a slow disk could hold. */
   long heldBackMs() {
-    return earlierHeldMs + (onRoom == null ? 0 : Math.max(0, clock.millis() - heldSinceMs));
+    return earlierHeldMs + (onRoom == null ? 0 : Math.max(0, runMs() - heldSinceMs));
   }
 
   /** The text of the result's {@link Tail}. */
@@ -142,7 +196,7 @@ public final class OutputLog {
 
   /** Whether a result would lack some of its bytes. */
   synchronized boolean isLong() {
-    return !Tail.isWhole(tail.text());
+    return tail.totalBytes() > tail.bytes().length || !Tail.isWhole(tail.text());
   }
 
   /** From now on the command is not held back. */
@@ -159,7 +213,7 @@ public final class OutputLog {
     long nowMs = clock.millis();
     if (query.reader()) {
       readUpTo = Math.max(readUpTo, query.offset() - query.ahead());
-      readerUntilMs = nowMs + READER_LEASE.toMillis();
+      readerUntilMs = runMs() + READER_LEASE.toMillis();
     }
     long waitMs = waiting.size() < MOST_WAITING_QUERIES ? query.waitMs() : 0;
     waiting.add(
@@ -172,6 +226,9 @@ public final class OutputLog {
    * Answers whoever need wait no longer. Time alone can be the cause, so it is also called idly.
    */
   synchronized void wake() {
+    if (behind && !ended) {
+      keepOnDisk();
+    }
     if (onRoom != null && hasRoom()) {
       earlierHeldMs = heldBackMs();
       callbacks.execute(onRoom);
@@ -186,7 +243,7 @@ public final class OutputLog {
 
   /** The end of what its reader was last given; empty if it has none. */
   synchronized OptionalLong readerAt() {
-    return clock.millis() < readerUntilMs ? OptionalLong.of(servedUpTo) : OptionalLong.empty();
+    return runMs() < readerUntilMs ? OptionalLong.of(servedUpTo) : OptionalLong.empty();
   }
 
   synchronized boolean isArchived() {
@@ -200,13 +257,13 @@ public final class OutputLog {
    * @param inResult the run's result is likely to hold the tail
    */
   synchronized long end(boolean inResult) {
-    if (!inResult || isLong()) {
-      moveToDisk();
+    if (behind || (file == null && (!inResult || isLong()))) {
+      catchUp();
     }
     ended = true;
     released = true;
     try (OutputFile written = file) {
-      if (written != null && !diskFailed) {
+      if (written != null && !behind) {
         written.end();
       }
       wake();
@@ -246,24 +303,12 @@ public final class OutputLog {
 
   private boolean hasRoom() {
     long unread = tail.totalBytes() - Math.max(readUpTo, OutputFile.HEAD_BYTES);
-    return unread < MOST_UNREAD_BYTES || released || clock.millis() >= readerUntilMs;
-  }
-
-  /** Must come while the tail still has the whole stream. */
-  private void moveToDisk() {
-    if (file == null && !diskFailed) {
-      try {
-        file = OutputFile.create(place.prepare());
-        file.append(ByteBuffer.wrap(tail.bytes()));
-      } catch (IOException e) {
-        failed(e);
-      }
-    }
+    return unread < MOST_UNREAD_BYTES || released || behind || runMs() >= readerUntilMs;
   }
 
   private void failed(IOException cause) {
-    diskFailed = true;
-    released = true;
-    log.sayRarely("output", "the rest of a task's output is not kept: " + cause);
+    behind = true;
+    retryAtMs = clock.millis() + RETRY_MS;
+    log.sayRarely("output", "a task's output is not kept while this lasts: " + cause);
   }
 }

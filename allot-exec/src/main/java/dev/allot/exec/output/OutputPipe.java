@@ -1,11 +1,18 @@
 package dev.allot.exec.output;
 
+import static dev.allot.exec.linux.Libc.check;
+import static dev.allot.exec.linux.Libc.syscall;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ListenableFutureTask;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.allot.api.Tail;
 import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -23,6 +30,9 @@ public final class OutputPipe implements AutoCloseable {
 
   private static final int OTHERS_MAY_WRITE = 0602;
 
+  /** With FALLOC_FL_KEEP_SIZE. */
+  private static final int PUNCH_HOLE = 3;
+
   /** A shorter wait is the price of printing fast, and is the task's own time. */
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -31,6 +41,9 @@ public final class OutputPipe implements AutoCloseable {
 
   private static final long LONG = 1;
   private static final long SPILLING = 2;
+
+  /** Added to any of those while the log's file lacks what is no longer in transit. */
+  private static final long BEHIND = 1L << 62;
 
   private final Descriptor.Pair ends;
   private final OutputLog log;
@@ -50,9 +63,9 @@ public final class OutputPipe implements AutoCloseable {
   /**
    * What a later process needs, to go on with no byte lost or repeated.
    *
-   * @param transit has the last piece that left the pipe, at its offset in the stream. Its position
-   *     is {@link #SHORT}, {@link #LONG}, or {@link #SPILLING} plus the offset at which the spill
-   *     file begins.
+   * @param transit has the last piece of the stream and the tail before that, at their offsets. Its
+   *     position is {@link #SHORT}, {@link #LONG}, or {@link #SPILLING} plus the offset at which
+   *     the spill file begins.
    */
   public record Kept(Descriptor.Pair ends, Descriptor spill, Descriptor transit) {
     public static final int DESCRIPTORS = 4;
@@ -63,8 +76,11 @@ public final class OutputPipe implements AutoCloseable {
 
     /** Gives a new log all that has left the pipe. It uses the disk. */
     public void restore(OutputLog log) throws IOException {
-      if (transit.position() != SHORT) {
-        log.reopen();
+      long mark = transit.position();
+      if (mark != SHORT && (!log.reopen() || mark >= BEHIND)) {
+        long size = Files.size(Path.of("/proc/self/fd/" + transit.number()));
+        // 0.9.0 left it empty, so only the loss itself is known.
+        log.skipTo(size == 0 && mark < BEHIND ? Tail.MAX_BYTES : size - Tail.MAX_BYTES);
       }
       ByteBuffer piece = transit.readAt(log.totalBytes());
       while (piece.hasRemaining()) {
@@ -87,8 +103,10 @@ public final class OutputPipe implements AutoCloseable {
       transit = kept.transit();
       kept.restore(log);
       mark = transit.position();
+      long spillsFrom = mark % BEHIND - SPILLING;
       // A process that died as it emptied the file has left it locked, and so empty.
-      spill.resumeAt(mark < SPILLING ? 0 : log.totalBytes() - (mark - SPILLING));
+      spill.resumeAt(spillsFrom < 0 ? 0 : log.totalBytes() - spillsFrom);
+      saveTail(transit);
       markProgress(0);
       spilled = true;
     }
@@ -98,12 +116,15 @@ public final class OutputPipe implements AutoCloseable {
   public synchronized List<Descriptor> keep() throws IOException {
     Descriptor made = Descriptor.inMemory("allot-output");
     transit = made;
-    byte[] whole = log.whole();
-    if (whole != null) {
-      made.writeAt(0, ByteBuffer.wrap(whole));
-    }
+    saveTail(made);
+
     markProgress(0);
     return List.of(ends.near(), ends.far(), spill.descriptor(), made);
+  }
+
+  private void saveTail(Descriptor file) throws IOException {
+    byte[] latest = log.latest();
+    file.writeAt(log.totalBytes() - latest.length, ByteBuffer.wrap(latest));
   }
 
   /** It spares the bytes that were just read. */
@@ -116,20 +137,21 @@ public final class OutputPipe implements AutoCloseable {
     }
     long logged = spill.readUpTo() - unloggedBytes;
     long next = spill.readUpTo() == 0 ? LONG : SPILLING + log.totalBytes() - logged;
+    next += log.isBehind() ? BEHIND : 0;
     if (next != mark) {
       transit.setPosition(next);
       mark = next;
     }
+    if (log.totalBytes() > Tail.MAX_BYTES) {
+      long beforeTail = log.totalBytes() - Tail.MAX_BYTES;
+      check("fallocate", syscall(Syscall.FALLOCATE, transit.number(), PUNCH_HOLE, 0, beforeTail));
+    }
   }
 
   private @Nullable ByteBuffer readPipe() throws IOException {
-    if (transit == null) {
-      return ends.near().read();
-    }
-    if (mark != SHORT) {
-      transit.truncate();
-    }
-    return ends.near().readThrough(transit, log.totalBytes());
+    return transit == null
+        ? ends.near().read()
+        : ends.near().readThrough(transit, log.totalBytes());
   }
 
   public Descriptor tasksEnd() throws IOException {
@@ -225,6 +247,11 @@ public final class OutputPipe implements AutoCloseable {
     ByteBuffer earlier = spill.take();
     spilled = earlier != null;
     markProgress(earlier == null ? 0 : earlier.remaining());
+    if (earlier != null && transit != null) {
+      // The buffer is this thread's for all system calls, and a write resets its bounds.
+      earlier = earlier.duplicate();
+      transit.writeAt(log.totalBytes(), earlier);
+    }
     ByteBuffer bytes = earlier != null ? earlier : readPipe();
     if (earlier == null) {
       // Before the log's disk is used, where a stall is likeliest.

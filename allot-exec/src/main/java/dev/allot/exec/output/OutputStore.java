@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.allot.api.LongOutput;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -64,20 +66,38 @@ public final class OutputStore implements AutoCloseable {
           Thread.ofPlatform().daemon().name("allot-output-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  /** The clock must be monotonic, and need not tell the date. */
-  public OutputStore(Path folder, long budgetBytes, InstantSource clock, Log log) {
+  /**
+   * @param clock must be monotonic, and need not tell the date
+   * @param inTouch stands while no reader could reach this peer
+   */
+  public OutputStore(Path folder, long budgetBytes, InstantSource clock, Ticker inTouch, Log log) {
     this.clock = clock;
     this.log = log;
-    awaited = new AwaitedOutput(clock);
+    awaited = new AwaitedOutput(() -> Instant.EPOCH.plusNanos(inTouch.read()));
     archive = new OutputArchive(folder, budgetBytes, clock);
     var _ = keeper.scheduleWithFixedDelay(this::wake, WAKE_PERIOD_MS, WAKE_PERIOD_MS, MILLISECONDS);
     var _ = keeper.scheduleWithFixedDelay(this::expire, 0, EXPIRY_PERIOD_MS, MILLISECONDS);
   }
 
   /** Touches no disk. Nothing can read it before {@link #begin}. */
-  public RunOutput create(Runner.Launch launch) {
+  public RunOutput create(Runner.Launch launch, Ticker runClock) {
     return new RunOutput(
-        launch, logOf(launch, Output.Stream.STDOUT), logOf(launch, Output.Stream.STDERR));
+        launch,
+        logOf(launch, Output.Stream.STDOUT, runClock),
+        logOf(launch, Output.Stream.STDERR, runClock));
+  }
+
+  /** Keeps the files of an earlier process's run from expiring. It touches no disk. */
+  public void spare(Runner.Launch launch) {
+    for (Output.Stream stream : Output.Stream.values()) {
+      archive.spare(fileName(launch, stream));
+    }
+  }
+
+  /** No file expires before this, which comes once all such runs are spared. */
+  public void beginExpiry() {
+    archive.beginExpiry();
+    keeper.execute(this::expire);
   }
 
   public void begin(RunOutput output) {
@@ -207,7 +227,9 @@ public final class OutputStore implements AutoCloseable {
         stream,
         name,
         output.of(stream).totalBytes(),
-        output.of(stream).isLong() ? files().digestOf(launch.lane(), name) : null,
+        output.of(stream).isLong() && !output.of(stream).hasGap()
+            ? files().digestOf(launch.lane(), name)
+            : null,
         mayRunAgain);
   }
 
@@ -254,11 +276,12 @@ public final class OutputStore implements AutoCloseable {
     }
   }
 
-  private OutputLog logOf(Runner.Launch launch, Output.Stream stream) {
+  private OutputLog logOf(Runner.Launch launch, Output.Stream stream, Ticker runClock) {
     return new OutputLog(
         () -> archive.prepare(launch.lane(), fileName(launch, stream)),
         launch.process().isFollowed(),
         clock,
+        runClock,
         keeper,
         log);
   }

@@ -18,9 +18,12 @@ final class OutputTail {
     output.get(output.limit() - fresh, tail, old, fresh);
   }
 
-  /** For the start of a stream that an earlier process took. */
-  void skip(long bytes) {
-    totalBytes += bytes;
+  /** Goes on from a later offset, with nothing of what came before. */
+  void skipTo(long offset) {
+    if (offset > totalBytes) {
+      totalBytes = offset;
+      tail = new byte[0];
+    }
   }
 
   long totalBytes() {
@@ -34,7 +37,9 @@ final class OutputTail {
   /** For the result. A tail that was cut starts at a whole character. */
   String text() {
     int start = 0;
-    while (totalBytes > tail.length && start < 3 && continuesCharacter(tail[start])) {
+    while (totalBytes > tail.length
+        && start < Math.min(3, tail.length)
+        && continuesCharacter(tail[start])) {
       start++;
     }
     long offset = totalBytes - tail.length + start;

@@ -12,10 +12,6 @@ public record RunOutput(Runner.Launch launch, OutputLog stdout, OutputLog stderr
     return stream == Output.Stream.STDOUT ? stdout : stderr;
   }
 
-  public boolean diskFailed() {
-    return stdout.diskFailed() || stderr.diskFailed();
-  }
-
   /** Bounded, or a slow reader would lift the task's time limit. */
   public long heldBackMs() {
     return Math.min(stdout.heldBackMs() + stderr.heldBackMs(), MOST_HELD_BACK_MS);

@@ -43,6 +43,7 @@ import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.exec.output.OutputPipe;
+import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.staging.Staging;
 import dev.allot.exec.step.FarRanks;
@@ -79,6 +80,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private final DesiredState desired;
   private final RightOfWay rightOfWay;
   private final RunTimes times;
+  private final OwnClock clock;
   private final CompletableFuture<Void> vacated = new CompletableFuture<>();
   private final Entrance entrance;
   private final FarRanks farRanks;
@@ -103,7 +105,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   public CommandRun(
       Runner.Launch launch,
       LeaseTimer leaseTimer,
-      RunOutput output,
+      OutputStore outputs,
       Executor loop,
       RightOfWay rightOfWay,
       @Nullable FileSupply files,
@@ -122,8 +124,13 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     this.images = images;
     this.files = files;
     this.launch = launch;
-    this.output = output;
+    clock = new OwnClock(leaseTimer.inTouch(), this::keptFromCpuMs);
+    output = outputs.create(launch, clock);
     this.loop = loop;
+  }
+
+  public RunOutput output() {
+    return output;
   }
 
   /** Until this, {@link #execute} stops short of all that a user could see. */
@@ -188,12 +195,14 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   @Override
   public void freeze() {
+    clock.setFrozen(true);
     times.setSuspended(true);
     desired.setFreeze(true);
   }
 
   @Override
   public void thaw() {
+    clock.setFrozen(false);
     times.setSuspended(false);
     desired.setFreeze(false);
   }
@@ -714,9 +723,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   }
 
   private void saveGauges(Supervision seen) {
-    if (output.diskFailed()) {
-      kept.bar();
-    }
+
     kept.saveGauges(
         new KeptRun.Gauges(
             keptFromCpuMs(),
@@ -729,11 +736,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   /** Comes before its cell is cleared. An end that may be its machine's is not worth keeping. */
   private void saveEnding(Supervision seen, Runner.Exit exit) {
-    if (kept.begun()
-        && !interrupted
-        && laterLook == null
-        && !exit.killed()
-        && !output.diskFailed()) {
+    if (kept.begun() && !interrupted && laterLook == null && !exit.killed()) {
       saveGauges(seen);
       long atNanos = System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(times.endedAgoMicros());
       kept.saveEnding(

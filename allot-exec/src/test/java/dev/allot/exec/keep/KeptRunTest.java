@@ -187,6 +187,21 @@ class KeptRunTest extends RunnerCase {
   }
 
   @Test
+  void theTimeForWhichASuccessorHeldItIsNoPartOfItsWait() throws Exception {
+    crash(Kind.PLAIN, 5_000, "echo a; : >ready; " + AWAIT_GO + "echo b");
+    inJava(Successor.class, "holding");
+
+    assertEnded(takeOver().exit().join(), 0, "a\nb\n");
+  }
+
+  @Test
+  void longOutputThatWasEndedBeforeTheCrashIsKept() throws Exception {
+    crash(Kind.ENDED, LONG_MS, "seq 5000; : >ready; " + AWAIT_GO + "echo last");
+
+    assertThat(takeOver().exit().join().output()).endsWith("5000\nlast\n");
+  }
+
+  @Test
   void aSuccessorThatDiesLeavesNoTaskWithoutADeadline() throws Exception {
     crash(Kind.PLAIN, 4_000, "sleep " + seconds + " & : >ready; wait");
     inJava(Successor.class, "search");
@@ -330,12 +345,13 @@ class KeptRunTest extends RunnerCase {
   static final class Successor {
     private Successor() {}
 
-    static void main(String[] arguments) throws IOException {
+    static void main(String[] arguments) throws Exception {
       Path place = Path.of(arguments[0], "pool/peer");
       if (arguments[1].equals("search")) {
         var _ = new RunSearch(place.resolve("data/tasks"), Runnable::run, new Log(_ -> {}));
       } else {
         new TestRunner(place, Isolation.NAMESPACES).runner.keepRuns();
+        Thread.sleep(arguments[1].equals("holding") ? 5_000 : 0);
       }
       halt();
     }

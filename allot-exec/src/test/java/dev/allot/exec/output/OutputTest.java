@@ -5,6 +5,7 @@ import static dev.allot.api.Output.Stream.STDOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Tail;
 import dev.allot.api.TaskRequest;
@@ -43,6 +44,14 @@ class OutputTest {
   private final List<OutputStore> opened = new ArrayList<>();
   private final Map<String, String> laneOf = new HashMap<>();
   private volatile Instant now = Instant.now();
+  private volatile Duration outOfTouch = Duration.ZERO;
+  private final Ticker inTouch =
+      new Ticker() {
+        @Override
+        public long read() {
+          return Duration.between(Instant.EPOCH, now).minus(outOfTouch).toNanos();
+        }
+      };
 
   @AfterEach
   void close() {
@@ -245,6 +254,35 @@ class OutputTest {
   }
 
   @Test
+  void aReaderIsNotForgottenWhileItCannotReachThePeer() {
+    OutputStore store = open();
+    keep(store, "a", "ended", noise(50_000));
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a").followed(true)));
+
+    outOfTouch = Duration.ofHours(1);
+    now = now.plus(outOfTouch);
+    store.wake();
+
+    assertThat(run.stdout().append(ByteBuffer.allocate(OutputFile.RING_BYTES))).isFalse();
+    assertThat(store.isAwaited()).isTrue();
+  }
+
+  @Test
+  void aKeptRunsFileDoesNotExpireThoughThePeerIsOverItsBudget() throws IOException {
+    Runner.Launch kept = launch("kept", TaskRequest.builder("a"));
+    begin(open(), kept).stdout().append(ByteBuffer.wrap(noise(100_000)));
+    var next = new OutputStore(folder, 50_000, () -> now, inTouch, new Log(System.err::println));
+    opened.add(next);
+
+    next.expire();
+    next.spare(kept);
+    next.beginExpiry();
+    next.expire();
+
+    assertThat(onlyFile()).hasSize(100_016);
+  }
+
+  @Test
   void aHeldQueryIsAnsweredByNewBytesOrByTheEnd() {
     OutputStore store = open();
     RunOutput run = begin(store, launch("task", TaskRequest.builder("a")));
@@ -364,7 +402,9 @@ class OutputTest {
   }
 
   private OutputStore open(long budgetBytes) {
-    opened.add(new OutputStore(folder, budgetBytes, () -> now, new Log(System.err::println)));
+    opened.add(
+        new OutputStore(folder, budgetBytes, () -> now, inTouch, new Log(System.err::println)));
+    opened.getLast().beginExpiry();
     opened.getLast().expire();
     return opened.getLast();
   }
@@ -417,8 +457,8 @@ class OutputTest {
     return bytes;
   }
 
-  private static RunOutput begin(OutputStore store, Runner.Launch launch) {
-    RunOutput output = store.create(launch);
+  private RunOutput begin(OutputStore store, Runner.Launch launch) {
+    RunOutput output = store.create(launch, inTouch);
     store.begin(output);
     return output;
   }

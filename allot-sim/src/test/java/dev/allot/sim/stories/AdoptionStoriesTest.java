@@ -24,6 +24,7 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Fabric;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,20 @@ class AdoptionStoriesTest {
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
     assertThat(stage.runs(_ -> true)).hasSize(1);
+  }
+
+  @Test
+  void aWorkerThatIsRemovedAsItDrainsComesBackToFinishIt() {
+    String id = start(ONCE);
+    var drained = new AtomicBoolean();
+    worker().leave(() -> drained.set(true));
+    stage.world.runForMs(1_000);
+    worker().machine().pause();
+    stage.world.runForMs(20_000);
+    worker().machine().resume();
+
+    assertSurvives(id);
+    assertThat(drained).isTrue();
   }
 
   @Test

@@ -102,15 +102,29 @@ class KeptRunsStoriesTest {
   }
 
   @Test
-  void aPeerThatIsBackWithoutItsDevicesDoesNotResumeIt() {
+  void itKeepsADeviceThatItsPeerNoLongerGivesOutAndNoOtherTaskGetsThat() {
     worker().setDevices(Map.of("gpu", List.of("0")));
     crashFor(1_000);
     String id = start(ONCE.toBuilder().devices(Map.of("gpu", 1)).build());
     worker().setDevices(Map.of("gpu", List.of("1")));
     crashFor(1_000);
-    stage.world.runForMs(3_000);
+    assertSurvives(id);
 
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+    stage.submit(2, ONCE.toBuilder().devices(Map.of("gpu", 1)).build());
+    stage.world.runForMs(10_000);
+    assertThat(stage.runs(run -> !run.id().equals(id))).hasSize(1);
+  }
+
+  @Test
+  void itGoesOnThoughItIsWiderThanItsLanesLoweredCap() {
+    stage = stageOf(new Lanes.Node(1, 2, null, null, null), 5, 1);
+    String id = start(ONCE.toBuilder().slots(2).build());
+    var _ = stage.forceLanes(Map.of("a", new Lanes.Node(1, 1, null, null, null)));
+    crashFor(1_000);
+    String narrow = stage.submit(1, Stage.sleep("a", 1_000)).getFirst();
+    stage.world.runForMs(120_000);
+
+    assertThat(stage.states(List.of(id, narrow))).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test

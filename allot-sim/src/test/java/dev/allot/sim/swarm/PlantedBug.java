@@ -251,7 +251,7 @@ enum PlantedBug {
       Promise.PLANNED_STOP),
   TAKE_ANY_REMOVAL_FOR_A_DRAIN(
       "peer/Peer",
-      "if (present.membership.drained()) {",
+      "if (present.membership.drained() && (done || !config.workerOnly())) {",
       "if (draining && idleWatch == null) {",
       Promise.PROGRESS),
   LET_AN_ADDRESS_STAND_FOR_A_DISK(
