@@ -2,7 +2,11 @@
 
 import json
 import os
+import resource
 import signal
+import socket
+from collections import Counter
+from contextlib import suppress
 from unittest import expectedFailure
 
 from slurm_pool import SlurmTestCase
@@ -90,6 +94,35 @@ class Machines(SlurmTestCase):
         with_image = f"allot submit --lane batch --machines 2 --image oci:{'0' * 64} true"
         self.assertIn("no image", self.fails(with_image))
         self.assertIn("fewer than 5 peers", self.fails("sbatch -N5 --wrap true"))
+
+    def test_each_task_of_allot_submit_has_an_id_of_its_own_in_every_attempt(self) -> None:
+        code = "echo $SLURM_JOB_ID $(srun printenv SLURM_NTASKS_PER_NODE); [ $ALLOT_ATTEMPT = 2 ]"
+        submit = "allot submit --lane batch --machines 2 --retries 1 --cwd . --wait"
+        (self.work / "task").write_text(f"umask 0; exec >>ids; {code}")
+        self.work.chmod(0o777)
+        self.ok(f"{submit} sh task; {submit} sh task; {submit} --job ids --array 1-2 sh task")
+        lines = Counter((self.work / "ids").read_text().splitlines())
+        self.assertEqual(list(lines.values()), [2] * 4)
+        for line in lines:
+            self.assertRegex(line, r"^[1-8]\d{18} 1 1$")
+
+    def test_a_task_gets_a_port_that_nothing_has_and_keeps_it_from_other_peers(self) -> None:
+        (self.work / "task").write_text("""if True:
+            import os, socket
+            port = int(os.environ["MASTER_PORT"])
+            socket.create_server(("", port))
+            try:
+                socket.socket(type=socket.SOCK_DGRAM).bind(("127.0.0.1", port))
+            except OSError:
+                print(port)""")
+        submit = 'allot submit --lane batch --machines 2 --wait -- python3 -c "$(cat task)"'
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        for port in range(25_000, 28_990):
+            with suppress(OSError):
+                self.enterContext(socket.socket()).bind(("127.0.0.1", port))
+        for _ in range(3):
+            self.assertIn(int(self.ok(submit)), range(28_990, 29_000))
 
     def test_a_script_that_outlasts_a_dead_machine_gives_no_result(self) -> None:
         (self.work / "job").write_text("""#!/bin/bash

@@ -1,9 +1,11 @@
 package dev.allot.exec.step;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
+import com.google.common.hash.Hashing;
 import dev.allot.env.Crew;
 import dev.allot.env.Runner;
 import dev.allot.exec.cell.Command;
@@ -11,6 +13,7 @@ import dev.allot.exec.mount.CellFiles;
 import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.submit.StepPlan;
 import dev.allot.slurm.submit.StepPlanner;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,12 +23,16 @@ final class CrewVariables {
   /** In the cell. It has srun and scontrol for a task that sbatch has not sent. */
   static final String FOLDER = "bin";
 
-  private static final int FIRST_PORT = 20_000;
-  private static final int PORTS = 10_000;
+  /** The port that the peer reserves for such a task. */
+  static final String PORT = "ALLOT_RESERVED_PORT";
+
+  /** The ids of jobs and of their elements are all lower. */
+  private static final long FIRST_ID = 1_000_000_000_000_000_000L;
 
   private CrewVariables() {}
 
-  static Map<String, String> of(Runner.Launch launch, Crew crew, CellFiles files) {
+  static Map<String, String> of(Runner.Launch launch, Crew crew, CellFiles files)
+      throws IOException {
     Map<String, String> given = requireNonNullElse(launch.process().env(), Map.of());
     String hosts = crew.mates().stream().map(Crew.Mate::host).collect(joining(","));
     List<Integer> slots = crew.mates().stream().map(Crew.Mate::slots).toList();
@@ -47,7 +54,7 @@ final class CrewVariables {
     }
     if (!isJob) {
       List.of("SLURM_JOB_ID", "SLURM_JOBID")
-          .forEach(name -> own.put(name, "" + Math.max(0, launch.jobId())));
+          .forEach(name -> own.put(name, "" + idOf(launch.taskId())));
       List.of("SLURM_NODEID", "SLURM_PROCID", "SLURM_LOCALID").forEach(name -> own.put(name, "0"));
       own.put(
           "SLURM_GPUS_ON_NODE",
@@ -55,11 +62,20 @@ final class CrewVariables {
       own.put(
           "PATH",
           files.inside().resolve(FOLDER) + ":" + given.getOrDefault("PATH", Command.DEFAULT_PATH));
-      // Two such tasks may have the same first machine.
-      int port = FIRST_PORT + Math.floorMod(launch.taskId().hashCode() + launch.attempt(), PORTS);
+      String port = "" + MasterPort.findFree();
+      own.put(PORT, port);
       own.put("MASTER_ADDR", given.getOrDefault("MASTER_ADDR", crew.self().host()));
-      own.put("MASTER_PORT", given.getOrDefault("MASTER_PORT", "" + port));
+      own.put("MASTER_PORT", given.getOrDefault("MASTER_PORT", port));
     }
     return own;
+  }
+
+  /**
+   * Programs name their checkpoints by it, so it is the task's own, and the same in each attempt.
+   * The parts of a task's id do not fit the 63 bits that a shell can count with.
+   */
+  private static long idOf(String taskId) {
+    return FIRST_ID
+        + Math.floorMod(Hashing.sha256().hashString(taskId, UTF_8).asLong(), 8 * FIRST_ID);
   }
 }

@@ -20,6 +20,7 @@ import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.submit.JobShell;
 import dev.allot.slurm.submit.StepPlan;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,7 @@ public final class JobSteps implements AutoCloseable {
   private SrunProgram program = new SrunProgram(UUID.randomUUID().toString());
   private List<Long> relayPids = List.of();
   private @Nullable Descriptor listener;
+  private volatile @Nullable DatagramSocket reservedPort;
 
   /** {@code onRelays} gets the pids, in the cell, of the processes that write the job's files. */
   public JobSteps(
@@ -93,7 +95,8 @@ public final class JobSteps implements AutoCloseable {
   }
 
   /** Empty unless sbatch or srun sent the task, or this is the first of its several machines. */
-  public static Map<String, String> variablesFor(Runner.Launch launch, CellFiles files) {
+  public static Map<String, String> variablesFor(Runner.Launch launch, CellFiles files)
+      throws IOException {
     Map<String, String> given = launch.process().env();
     Crew crew = launch.crew();
     if (files.image() != null
@@ -112,6 +115,8 @@ public final class JobSteps implements AutoCloseable {
     files.addProgram(PROGRAM, program.build(files.inside()), account);
     if (!StepPlan.isJob(ofJob)) {
       files.addScripts(CrewVariables.FOLDER, JobShell.commandsOfATask());
+      reservedPort =
+          MasterPort.reserve(Integer.parseInt(ofJob.getOrDefault(CrewVariables.PORT, "0")));
     }
     Path socket = files.onHost().resolve(SrunProgram.SOCKET);
     Files.deleteIfExists(socket);
@@ -343,6 +348,9 @@ public final class JobSteps implements AutoCloseable {
   public void close() {
     synchronized (this) {
       closed = true;
+      if (reservedPort != null) {
+        reservedPort.close();
+      }
       sockets.forEach(socket -> socket.shutDown(Linux.SHUT_RDWR));
       if (ofRelays != null) {
         String failure = failureOn(ofRelays);
