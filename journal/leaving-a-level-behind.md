@@ -15,3 +15,13 @@
 **It also ended a known issue.** A task that joined a job of 0.6.0 lost its `ALLOT_JOB_ID` when its shard moved at level 5, and no pool runs at that level now.
 
 **No fields were added ahead of their use.** The plan was to open the level with every field that the coming features could foresee. But an unreleased level can grow in any commit, and its description is regenerated and never merged. Fields that nothing reads would only have been guesses that the format must keep.
+
+## Level 6
+
+Opening level 8 took level 6 off the wire in the same way, and about 60 comparisons went. Those in the drafting of a decree stay (`ViewDraft.lastDeathOf`, `Absences`), as the decree that restarts a pool is drafted on its old view.
+
+**The sample of format 7 had not been pinned.** `FormatTest` makes the newest sample afresh, so nothing missed it until the level rose. It was made on ad39fcbbe, unchanged.
+
+**What it cost: 80 stories.** About a hundred ran at level 6, as they played a history that level 7 refuses: a job that grows behind its follower, that spans lanes, or that goes on after its cancel. Those that passed at level 8 stay. Sixteen only happened to use such a history, and were rewritten. The others went, and so did the second run of `JobModelTest`. Records of such jobs can still lie on old disks, so the code that reads siblings and unsealed jobs stays, and is now tested only by reruns in several lanes and by the pinned samples. The same holds for building the index of older jobs.
+
+Two ways to keep the stories were weighed, and not built. A switch in the product would keep six branches only for tests. Patching the old rules into a copy of the peer, as planted bugs are, would test a mixture that no pool runs.

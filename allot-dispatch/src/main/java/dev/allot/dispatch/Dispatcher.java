@@ -317,7 +317,7 @@ public final class Dispatcher {
   private @Nullable List<StartDelay> ownDelays() {
     List<StartDelay> delays = homed.delays();
     delays.addAll(scheduler.slowWorkers().seen());
-    return delays.isEmpty() || router.view().level() < 7 ? null : delays;
+    return delays.isEmpty() ? null : delays;
   }
 
   private List<Trouble> ownTroubles() {

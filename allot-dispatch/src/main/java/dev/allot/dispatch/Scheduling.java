@@ -111,8 +111,7 @@ final class Scheduling {
     pool.follow(
         view.poolConfig().lanes(),
         same ? pool.ring() : pool.ring().next(view.members(), view.slowPeers()),
-        router.owners().stream().filter(router::answers).toList(),
-        view.level());
+        router.owners().stream().filter(router::answers).toList());
     pool.slowWorkers().follow(pool.ring(), peer.context().loop().nowMs());
     deciders.viewChanged(
         (owner, shard) -> router.ownerOf(shard).equals(owner) && router.answers(owner));
@@ -215,7 +214,7 @@ final class Scheduling {
 
   /** Null if {@link #tickLanes} has left none out. */
   @Nullable Rest rest() {
-    return deciders.rest().any() && peer.router().view().level() >= 7 ? deciders.rest() : null;
+    return deciders.rest().any() ? deciders.rest() : null;
   }
 
   ShardLoad.Need need(OwnedShard owned) {

@@ -118,10 +118,7 @@ public final class TokenCalls {
   }
 
   private static Revision withToken(PoolConfig poolConfig, PoolConfig.TeamToken token) {
-    if (token.join() != null && poolConfig.level() < JoinTerms.FROM_LEVEL) {
-      throw ApiException.invalid(
-          "worker: a join token can be made only when every peer is upgraded, and `allot upgrade finish` has been run");
-    }
+
     if (!token.lane().isEmpty() && poolConfig.lanes().open(token.lane()) == null) {
       throw ApiException.invalid("lane: there is no lane '" + token.lane() + "'");
     }

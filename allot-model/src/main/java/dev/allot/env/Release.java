@@ -11,8 +11,8 @@ public record Release(String name, int lowestLevel, int highestLevel) {
   public static final int FIRST_LEVEL = 5;
 
   // CONTRIBUTING.md says when and how to raise these.
-  private static final int LOWEST_LEVEL = 6;
-  private static final int HIGHEST_LEVEL = 7;
+  private static final int LOWEST_LEVEL = 7;
+  private static final int HIGHEST_LEVEL = 8;
 
   public static final Release OWN =
       new Release(

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record AttemptToken(String task, int attempt, String senderHash, String lane) {
   public static final String VARIABLE = "ALLOT_TOKEN";
-  public static final int FROM_LEVEL = 7;
 
   /** Begins the variable's value while the task is stored. The sender's hash follows. */
   private static final String STAND_IN = "allot-attempt:";

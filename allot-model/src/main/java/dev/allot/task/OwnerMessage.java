@@ -112,9 +112,6 @@ public sealed interface OwnerMessage extends Message {
 
     /** A peer that can keep runs begins at this age, and is done before the promised 5 s. */
     public static final long LEAST_KEPT_MS = 4_000;
-
-    /** The first level at which claims are parked. */
-    public static final int FROM_LEVEL = 7;
   }
 
   /** The answer to a {@link WorkerMessage.Notice}. */

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 @Since(7)
 public record JoinTerms(
     WorkerBounds bounds, String authority, String sealedKey, List<Long> revoked) {
-  public static final int FROM_LEVEL = 7;
 
   /** A {@link Credential#serial}, from the hex SHA-256 of its token. */
   public static long serialOf(String tokenHash) {

@@ -134,7 +134,7 @@ public record PoolConfig(
         .level(newLevel)
         .restores(List.of())
         .backups(backups == null ? null : backups.withNewestSaved())
-        .setbacks(newLevel >= 7 ? setbacksOrNone().skippingAtLeast(skipped) : null)
+        .setbacks(setbacksOrNone().skippingAtLeast(skipped))
         .build();
   }
 
@@ -146,9 +146,8 @@ public record PoolConfig(
     return requireNonNullElse(setbacks, Setbacks.NONE);
   }
 
-  /** Null at a level whose peers would start tasks all the same. */
-  public @Nullable Setbacks setbacksWith(Setback setback) {
-    return level >= 7 ? setbacksOrNone().plus(setback) : null;
+  public Setbacks setbacksWith(Setback setback) {
+    return setbacksOrNone().plus(setback);
   }
 
   /** Whether the pool has gone back in time, and starts nothing until its operator says so. */

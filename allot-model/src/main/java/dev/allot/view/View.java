@@ -33,7 +33,7 @@ public interface View {
 
   /** Whether the members are so many that some can keep memory free for urgent tasks. */
   default boolean roomy() {
-    return level() >= 7 && members().size() >= ROOMY_FROM_PEERS;
+    return members().size() >= ROOMY_FROM_PEERS;
   }
 
   /** Null if that incarnation was removed, or is not admitted yet in this view. */
@@ -139,6 +139,6 @@ public interface View {
   /** Whether it is a worker that serves no API, makes no call, and speaks only through the gate. */
   default boolean gates(PeerId peer) {
     Member member = member(peer);
-    return member != null && member.workerOnly() && level() >= JoinTerms.FROM_LEVEL;
+    return member != null && member.workerOnly();
   }
 }

@@ -115,9 +115,7 @@ record OwnPoolFacts(PeerSnapshot snapshot, PoolCalls pool, Peer peer, Executor l
   public void forEachExpired(FileLane files, @Nullable Job job, Parallel.Step<Collected> action)
       throws IOException {
     View view = latestView();
-    if (view.level() < 7) {
-      return;
-    }
+
     for (Lane lane : view.poolConfig().lanes().leavesWithin("")) {
       if (lane.identity() == files.identity()) {
         for (int shard : lane.shards()) {

@@ -136,7 +136,7 @@ final class Offers {
       delay.rehearseIfDue();
     }
     boolean well = toldTrouble == null && toldDelayMs == 0;
-    boolean rests = unwanted && well && router.view().large() && router.view().level() >= 7;
+    boolean rests = unwanted && well && router.view().large();
     tellHome(
         context.loop().nowMs() - toldHomeAtMs >= (rests ? Spare.RESTING_MS : Spare.REPEATED_MS));
   }
@@ -168,7 +168,7 @@ final class Offers {
 
   private int delayMs() {
     int ms = delay.ms();
-    return router.view().level() >= 7 && takesWork.getAsBoolean() ? ms : 0;
+    return takesWork.getAsBoolean() ? ms : 0;
   }
 
   private boolean isNews(int delayMs) {

@@ -107,9 +107,7 @@ final class ShardLinks {
   /** Gives up all that is worth a wait, which is what has run long and was not ended for a stop. */
   void leaveTo(Orphans orphans) {
     View view = router.view();
-    if (view.level() < OwnerMessage.Orphan.FROM_LEVEL) {
-      return;
-    }
+
     for (ShardLink link : links.values()) {
       for (Execution run : List.copyOf(link.executions.values())) {
         boolean waitedFor =

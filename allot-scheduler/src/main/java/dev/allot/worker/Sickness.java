@@ -172,7 +172,6 @@ final class Sickness {
     longestMs = Math.max(longestMs, lengthMs);
     failedAtMs = context.loop().nowMs();
     if (trials == null
-        && router.view().level() >= 7
         && failures >= FAILURES
         && TeamNames.count(failuresByTeam.keySet().stream()) >= TEAMS) {
       trials = new Trials(context.loop(), failuresByTeam);

@@ -404,7 +404,6 @@ final class TaskRun {
     return process != null && process.awaitsFileStore();
   }
 
-  /** Only a pool at level 7 may hear these. */
   Outcome withDetails(Outcome outcome, long arrivedAtMs) {
     long heldMs = startedAtMicros / 1000 - arrivedAtMs;
     if (process == null) {

@@ -136,10 +136,6 @@ public final class Worker {
       var claim = Codec.PLAIN.decode(saved.claim(), KeptRuns.KeptClaim.class);
       Assignment assignment = claim.assignment();
       byte[] outcome = saved.outcome();
-      if (router.view().level() < OwnerMessage.Orphan.FROM_LEVEL) {
-        found.discard();
-        return;
-      }
 
       if (outcome == null) {
         orphans.keep(Execution.recovered(lasting, runner, claim, found, lease));
@@ -309,9 +305,7 @@ public final class Worker {
 
   /** Whether a restart may leave runs to the next process. A drain or a stop overrules that. */
   public boolean keepsRuns() {
-    return runner.keepsRuns()
-        && !draining
-        && router.view().level() >= OwnerMessage.Orphan.FROM_LEVEL;
+    return runner.keepsRuns() && !draining;
   }
 
   /** As {@link #idle}, but for the runs that a restart would not end. */
@@ -652,10 +646,7 @@ public final class Worker {
   }
 
   private void ended(Execution execution, Outcome bare) {
-    Outcome outcome =
-        router.view().level() >= 7
-            ? execution.run().withDetails(bare, execution.arrivedAtMs)
-            : bare;
+    Outcome outcome = execution.run().withDetails(bare, execution.arrivedAtMs);
     kept.ended(execution.shard, outcome);
     sickness.ended(execution, outcome);
     if (outcome.kind() == Outcome.Kind.RAN && outcome.exitCode() == 0) {

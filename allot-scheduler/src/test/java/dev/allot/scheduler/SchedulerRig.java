@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.Lanes;
 import dev.allot.env.Address;
 import dev.allot.env.PeerId;
-import dev.allot.env.Release;
 import dev.allot.lane.LaneTree;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
@@ -68,7 +67,7 @@ final class SchedulerRig implements DeciderMail {
   SchedulerRig(Map<String, Lanes.Node> lanes, List<Member> members) {
     tree = LaneTree.of(new Lanes(lanes), 1);
     pool = new PoolPicture(tree, () -> true);
-    pool.follow(tree, new Ring(members, List.of()), List.of(SELF), Release.OWN.highestLevel());
+    pool.follow(tree, new Ring(members, List.of()), List.of(SELF));
     deciders = new Deciders(SELF, loop, new SplittableRandom(1), pool, this, () -> {});
     parts = new BudgetedParts(pool, deciders, this, loop, this::guarded);
     ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));
@@ -130,7 +129,7 @@ final class SchedulerRig implements DeciderMail {
   }
 
   private void follow(PeerId decider) {
-    pool.follow(tree, pool.ring(), List.of(decider), Release.OWN.highestLevel());
+    pool.follow(tree, pool.ring(), List.of(decider));
     deciders.viewChanged((_, _) -> true);
   }
 

@@ -141,9 +141,7 @@ public final class LaneBacklog implements Backlog {
 
     @Override
     public @Nullable NextJob job() {
-      return state.level >= 7
-          ? new NextJob(queue.key().job().hashCode(), LaneQueues.runningAlike(queue))
-          : null;
+      return new NextJob(queue.key().job().hashCode(), LaneQueues.runningAlike(queue));
     }
 
     @Override

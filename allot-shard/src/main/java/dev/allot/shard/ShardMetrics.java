@@ -110,11 +110,7 @@ public final class ShardMetrics {
     unlimited.forEach((shape, tasks) -> ready.add(new LaneDemand.Ready(shape, tasks, null, 0)));
     ready.removeIf(line -> line.tasks() == 0);
     return new LaneDemand(
-        part.lane(),
-        part.meter().claimedSlots(),
-        runningByJob,
-        ready,
-        state.level >= 7 ? runningOf(part.meter()) : null);
+        part.lane(), part.meter().claimedSlots(), runningByJob, ready, runningOf(part.meter()));
   }
 
   private static List<LaneDemand.Running> runningOf(Meter meter) {

@@ -58,7 +58,7 @@ public final class BackupCalls {
                   view.pool(),
                   view.epoch(),
                   view.poolConfig(),
-                  view.level() >= 7 ? Long.valueOf(context.loop().wallMs()) : null);
+                  context.loop().wallMs());
           reply.ok(
               new BackupHead(
                   nameOf(view),
@@ -119,7 +119,7 @@ public final class BackupCalls {
     fresh.then(
         reply,
         view -> {
-          if (view.level() >= 7 && view.poolConfig().heldBackups().any()) {
+          if (view.poolConfig().heldBackups().any()) {
             membership.propose(new ConfigAmendment.BackupsReleased());
           }
           reply.ok(true);

@@ -87,7 +87,7 @@ public final class JobCalls {
         reply,
         leaves -> {
           JobIndex.Place place = JobLister.placeOf(after);
-          if (place == null || level() < 7) {
+          if (place == null) {
             pageByName(query, leaves, requireNonNullElse(after, ""), reply);
             return;
           }

@@ -360,7 +360,7 @@ public final class JobChanger {
     @Override
     JobControl nextControl(JobRecord job) {
       // A rerun that is cut short must take the rest later, or its job could never be mended.
-      boolean forGood = jobs.level() >= 7 && job.origin() == null;
+      boolean forGood = job.origin() == null;
       return super.nextControl(job).asCancel(loop.wallMs(), forGood);
     }
 

@@ -15,7 +15,6 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
-import dev.allot.view.JoinTerms;
 import dev.allot.view.Member;
 import dev.allot.view.Relief;
 import dev.allot.view.ShardOverview;
@@ -170,7 +169,7 @@ public final class StatusReader {
             .distinct()
             .sorted()
             .toList();
-    if (hosts.isEmpty() || view.level() < JoinTerms.FROM_LEVEL) {
+    if (hosts.isEmpty()) {
       return Stream.empty();
     }
     String named = String.join(", ", hosts.subList(0, Math.min(hosts.size(), MOST_NAMED)));

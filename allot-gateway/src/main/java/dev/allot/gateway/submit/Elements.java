@@ -39,7 +39,7 @@ final class Elements {
    * Throws {@link ApiException} unless the request is a valid array, apart from its task's own
    * fields.
    */
-  Elements(TaskBatch batch, int level) {
+  Elements(TaskBatch batch) {
     TaskRequest task = batch.tasks().size() == 1 ? batch.tasks().getFirst() : null;
     if (task == null || task.script() == null || task.key() == null) {
       throw ApiException.invalid("array: takes exactly one task, which has a script and a key");
@@ -63,7 +63,7 @@ final class Elements {
     template = TaskSpec.of(task);
     digest = TaskDigest.of(template);
     CommonPart.Finder finder = CommonPart.Finder.of(List.of(template, template));
-    CommonPart common = level < 7 ? null : finder.next(TaskSpec.of(tasks.getLast()));
+    CommonPart common = finder.next(TaskSpec.of(tasks.getLast()));
     cost = NewTask.cost(common == null ? template : common.takeFrom(template));
   }
 

@@ -115,14 +115,6 @@ final class JobEntry {
         || !with(answers, Submission.Status.UNKNOWN).isEmpty();
   }
 
-  /**
-   * Whether its sender says that the job lacks these. Below level 7, twins may have their places.
-   */
-  boolean retries() {
-    // A sender that gives a size may drop what is refused.
-    return opened != null && size == 0 && tasks.values().stream().anyMatch(DeclaredTask::isRetry);
-  }
-
   /** A sender that gives a smaller size keeps the right to drop what is refused. */
   Settlement settlement(List<Submission> answers, boolean counts, boolean resent) {
     boolean mayDrop = size > 0 && size < declared().size() && parts.isEmpty();

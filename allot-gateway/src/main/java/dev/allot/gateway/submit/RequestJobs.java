@@ -84,7 +84,7 @@ public final class RequestJobs {
   private final RpcClient rpc;
   private final Homes homes;
   private final LaneTree lanes;
-  private final int level;
+
   private final long number;
   private final Opening.@Nullable Rerun rerun;
   private final List<Member> members = new ArrayList<>();
@@ -145,16 +145,12 @@ public final class RequestJobs {
 
   /** {@code number} tells the request from all others. */
   public RequestJobs(
-      Loop loop,
-      RpcClient rpc,
-      LaneTree lanes,
-      int level,
-      long number,
-      Opening.@Nullable Rerun rerun) {
+      Loop loop, RpcClient rpc, LaneTree lanes, long number, Opening.@Nullable Rerun rerun) {
+
     this.loop = loop;
     this.rpc = rpc;
     this.lanes = lanes;
-    this.level = level;
+
     this.number = number;
     this.rerun = rerun;
     homes = new Homes(rpc);
@@ -171,7 +167,7 @@ public final class RequestJobs {
     Member member = new Member(task, requireNonNull(lanes.leaf(task.lane())), asked.firstSender());
     if (task.job().name() != null) {
       JobEntry entry = entryOf(member.lane, task.job().name());
-      Long item = level >= 7 ? task.itemInOrder() : null;
+      Long item = task.itemInOrder();
       anyInOrder |= item != null && !entry.tasks.isEmpty();
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task), item));
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
@@ -208,7 +204,7 @@ public final class RequestJobs {
     ListMultimap<String, JobRef> byName = Multimaps.index(entries.keySet(), JobRef::job);
     for (Collection<JobRef> same : byName.asMap().values()) {
       // Reruns in several lanes are announced together, by parts alone.
-      if (same.size() > 1 && level >= 7 && rerun == null && !members.isEmpty()) {
+      if (same.size() > 1 && rerun == null && !members.isEmpty()) {
         onError.accept(inSeveralLanes(List.copyOf(same)));
         return;
       }
@@ -230,7 +226,7 @@ public final class RequestJobs {
       member.inputs().forEach(input -> names.add(member.sourceOf(input)));
     }
     Runnable findWaits = () -> findWaitsFrom(0, resolver, then, onError);
-    if (level < 7 || names.isEmpty()) {
+    if (names.isEmpty()) {
       resolver.resolve(names, findWaits, onError);
       return;
     }
@@ -722,9 +718,7 @@ public final class RequestJobs {
   public void settle(List<Submission> answers, Runnable then) {
     Set<String> counted = new HashSet<>();
     entries.values().stream()
-        .filter(
-            entry ->
-                entry.grew(answers) || !entry.parts.isEmpty() || (level < 7 && entry.retries()))
+        .filter(entry -> entry.grew(answers) || !entry.parts.isEmpty())
         .forEach(entry -> counted.add(entry.name.job()));
     for (int place = 0; place < members.size(); place++) {
       Submission.Status status = answers.get(place).status();

@@ -95,7 +95,7 @@ public final class Submitter {
     } else if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
     } else if (batch.array() != null && lines.hasRoom(tasks.getFirst().lane())) {
-      Elements array = new Elements(batch, router.view().level());
+      Elements array = new Elements(batch);
       arrays.pass(
           tasks.getFirst().lane(),
           array.tasks().size(),
@@ -243,7 +243,7 @@ public final class Submitter {
         reply.fail(new ApiError(ApiError.Code.INVALID, problem));
         return;
       }
-      jobs = new RequestJobs(context.loop(), rpc, lanes, router.view().level(), firstOrigin, rerun);
+      jobs = new RequestJobs(context.loop(), rpc, lanes, firstOrigin, rerun);
       parts.forEach(jobs::add);
       UnsignedReruns.refuse(rpc, lanes, tasks, caller, () -> enter(0), this::failUnsent);
     }
@@ -472,7 +472,7 @@ public final class Submitter {
       resends.sent();
       rpc.call(
           shard,
-          new Request.Submit(router.view().level() >= 7 ? NewTask.pack(sent) : sent),
+          new Request.Submit(NewTask.pack(sent)),
           0,
           Response.Admissions.class,
           admissions -> {

@@ -3,7 +3,6 @@ package dev.allot.gateway.task;
 import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
 import dev.allot.api.AuditAction;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Reply;
@@ -29,7 +28,6 @@ import dev.allot.view.View;
  * audit log has the entry. The command and its bytes never pass through the protocol.
  */
 public record EntryCalls(RpcClient rpc, FreshViews fresh, TaskCalls tasks, RunCalls runs) {
-  private static final int LEVEL = 7;
 
   /** Whoever shows the ticket at the worker's port for peers gets the command's streams. */
   public record Pass(Address worker, String ticket) {}
@@ -45,10 +43,6 @@ public record EntryCalls(RpcClient rpc, FreshViews fresh, TaskCalls tasks, RunCa
     fresh.then(
         reply,
         view -> {
-          if (view.level() < LEVEL) {
-            throw ApiException.invalid(
-                "a task can be entered only when the pool's operator has upgraded every peer and run `allot upgrade finish`");
-          }
           var entry = new Entry(view, request, caller, recheck, stamp, reply);
           tasks.read(id, 0, Reply.of(task -> askWorker(entry, task), reply::fail));
         });

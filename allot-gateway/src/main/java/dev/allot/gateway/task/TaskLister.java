@@ -82,7 +82,7 @@ public final class TaskLister {
               MAX_PAGE_CHARS + (long) from.places().size() * BYTES_PER_ANSWER,
               release ->
                   new Merge(
-                          query.folding(query.folds() && router.view().level() >= 7),
+                          query,
                           limit,
                           from,
                           page -> {

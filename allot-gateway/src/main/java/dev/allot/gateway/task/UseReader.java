@@ -13,7 +13,6 @@ import java.util.HexFormat;
 
 /** Asks a running task's worker what the task has used so far. Nothing of that is stored. */
 public record UseReader(Router router, RpcClient rpc) {
-  private static final int LEVEL = 7;
 
   /**
    * The task's state matters more than its figures, so a silent worker delays it only this long.
@@ -22,7 +21,7 @@ public record UseReader(Router router, RpcClient rpc) {
 
   /** It never fails, and answers with the task as it is if there are no figures. */
   public void addUse(Task task, Reply<Task> reply) {
-    if (task.state() != Task.State.RUNNING || router.view().level() < LEVEL) {
+    if (task.state() != Task.State.RUNNING) {
       reply.ok(task);
       return;
     }

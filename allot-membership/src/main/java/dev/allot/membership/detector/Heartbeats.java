@@ -203,7 +203,7 @@ public final class Heartbeats {
         liveness.ages(),
         sluggishness.ownMs(),
         replyTo,
-        self.admitted() && self.view().level() >= 7 ? meter.delays() : null);
+        self.admitted() ? meter.delays() : null);
   }
 
   public void receive(PeerId from, Beat beat) {

@@ -93,15 +93,12 @@ public final class OwnDuties {
                   .formatted(sluggishness.ownMs())
               : "this peer answers as quickly as its neighbours again");
     }
-    if (self.view().level() >= 7) {
-      if (second) {
-        meter.endSecond(
-            self.view().shards().sets().stream().anyMatch(set -> set.seated(self.id())));
-      }
-      noteProbation();
-      if (second || news) {
-        judge();
-      }
+    if (second) {
+      meter.endSecond(self.view().shards().sets().stream().anyMatch(set -> set.seated(self.id())));
+    }
+    noteProbation();
+    if (second || news) {
+      judge();
     }
     if ((second || news)
         && (wasSluggish || (self.member().resting() && measuredCause(1) != null))) {
@@ -220,7 +217,7 @@ public final class OwnDuties {
   /** That copies its shards, so it is only for a peer that commits would still wait for. */
   private void giveUpSeats() {
     ShardTable shards = self.view().shards();
-    if ((self.view().level() < 7 || shards.sets().stream().anyMatch(this::holdsUp))
+    if (shards.sets().stream().anyMatch(this::holdsUp)
         && shards.sidelined().size() < ShardTable.mostSidelined(stable().size())
         && !shards.sidelined().contains(self.id())) {
       submit.accept(

@@ -157,7 +157,7 @@ public final class WatchedWorkers {
       entry.heardAt = checkIn.replyTo();
     }
     long majorityAgeMs = self.nowMs() - liveness.majorityAtMs();
-    boolean crowded = watchedWorkers.size() > MANY_WORKERS && self.view().level() >= 7;
+    boolean crowded = watchedWorkers.size() > MANY_WORKERS;
     self.send(
         checkIn.replyTo(),
         from,

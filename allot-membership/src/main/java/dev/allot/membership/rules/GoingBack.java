@@ -43,21 +43,18 @@ record GoingBack(
                     refounds() || (table.set(shard).forced() && table.set(shard).term() == epoch))
             .boxed()
             .toList();
-    boolean pauses = poolConfig.level() >= 7 && (forced || !shards.isEmpty());
-    if (shards.isEmpty() && !pauses) {
+    if (shards.isEmpty() && !forced) {
       return Optional.empty();
     }
     Revision revision =
         shards.isEmpty()
             ? Revision.EMPTY
             : poolConfig.revisionToOldDisks(shards, base.pool(), epoch, wallMs);
-    if (pauses) {
-      Setbacks next = poolConfig.setbacksOrNone();
-      for (Setback setback : setbacks(poolConfig, shards)) {
-        next = next.plus(setback);
-      }
-      revision = revision.with(next).withAudit(notes(poolConfig, next, others, id));
+    Setbacks next = poolConfig.setbacksOrNone();
+    for (Setback setback : setbacks(poolConfig, shards)) {
+      next = next.plus(setback);
     }
+    revision = revision.with(next).withAudit(notes(poolConfig, next, others, id));
     return Optional.of(new ConfigAmendment.Revised(poolConfig.revision(), id, revision));
   }
 

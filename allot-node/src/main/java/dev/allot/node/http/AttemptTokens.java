@@ -45,13 +45,10 @@ public final class AttemptTokens {
 
   /** {@code sbatch} of any release puts its caller's token into the job. This takes it out. */
   TaskRequest withoutToken(TaskRequest task, String bearer, String senderHash) {
-    View view = views.get();
     if (task.env() == null
         || !bearer.equals(task.env().get(AttemptToken.VARIABLE))
         || task.tags() == null
-        || task.tags().keySet().stream().noneMatch(tag -> tag.startsWith("slurm."))
-        || view == null
-        || view.level() < AttemptToken.FROM_LEVEL) {
+        || task.tags().keySet().stream().noneMatch(tag -> tag.startsWith("slurm."))) {
       return task;
     }
     Map<String, String> env = new LinkedHashMap<>(task.env());

@@ -7,7 +7,6 @@ import dev.allot.replication.ShardMessage;
 import dev.allot.replication.state.PackedRows;
 import dev.allot.replication.state.Position;
 import dev.allot.replication.state.RowBytes;
-import dev.allot.replication.storage.GroupCommit;
 import dev.allot.replication.storage.Replica;
 import dev.allot.replication.storage.StoreKeys;
 import dev.allot.replication.term.Term;
@@ -19,8 +18,6 @@ import java.util.List;
 public final class HistorySource {
   /** Small enough that reading or writing one piece delays live batches by well under 1 ms. */
   private static final int HISTORY_BYTES = 128 << 10;
-
-  private static final int HISTORY_ROWS = 512;
 
   /** An owner's shard is closed until it has the history, so it gets more for each round trip. */
   private static final int TIMES_MORE_FOR_OWNER = 4;
@@ -35,16 +32,7 @@ public final class HistorySource {
     byte[] end = replica.keys().endOfRows();
     int times = term.set().owner().equals(asker) ? TIMES_MORE_FOR_OWNER : 1;
     Position at = replica.position();
-    if (!inBulk(term)) {
-      GroupCommit disk = term.site().disk();
-      sendPiece(
-          term,
-          asker,
-          request,
-          at,
-          disk.scan(request.from(), end, times * HISTORY_ROWS, times * HISTORY_BYTES));
-      return;
-    }
+
     Store.Snapshot snapshot = term.site().disk().snapshot(request.from(), end);
     snapshot.next(
         times * HISTORY_BYTES,
@@ -56,18 +44,13 @@ public final class HistorySource {
         });
   }
 
-  /** Peers of level 6 take no piece that is older than their newest batch. */
-  static boolean inBulk(Term term) {
-    return term.view().level() >= 7;
-  }
-
   private static void sendPiece(
       Term term,
       PeerId asker,
       ShardMessage.FetchHistory request,
       Position at,
       List<Store.Row> found) {
-    byte[] packed = inBulk(term) ? PackedRows.pack(found) : null;
+    byte[] packed = PackedRows.pack(found);
     List<Mutation> rows =
         packed != null
             ? List.of()

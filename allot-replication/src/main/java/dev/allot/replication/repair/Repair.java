@@ -129,11 +129,6 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
   }
 
   @Override
-  public boolean inBulk() {
-    return HistorySource.inBulk(term);
-  }
-
-  @Override
   public boolean over() {
     return cancelled || !term.live();
   }

@@ -25,9 +25,6 @@ public final class HistoryPacer {
     /** Whether an owner cannot open its log until this history has arrived. */
     boolean urgent();
 
-    /** Whether its source reads pieces beside its loop, and so can be asked for many. */
-    boolean inBulk();
-
     void fetchHistory();
 
     void doubtSource();
@@ -73,7 +70,7 @@ public final class HistoryPacer {
 
   private void synced(Piece piece) {
     if (pieces.contains(piece)) {
-      boolean prompt = piece.copy.inBulk() && loop.nowMs() - piece.askedAtMs <= PROMPT_MS;
+      boolean prompt = loop.nowMs() - piece.askedAtMs <= PROMPT_MS;
       window = Math.clamp(window + (prompt ? 1 : -1), 1, WIDEST_WINDOW);
       piece.timer.cancel();
       piece.timer =

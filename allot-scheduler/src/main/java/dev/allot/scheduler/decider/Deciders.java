@@ -177,7 +177,7 @@ public final class Deciders {
     pool.handedOut(slotsInTick);
     slotsInTick = 0;
     ticks++;
-    rest = Rest.among(lanes.size(), pool.level());
+    rest = Rest.among(lanes.size());
     for (Decider decider : lanes.values()) {
       if ((decider.lane + ticks) % rest.ticks() == 0 || !decider.rests()) {
         due.add(decider);
@@ -215,7 +215,7 @@ public final class Deciders {
     List<LaneReport> reports = new ArrayList<>();
     for (Decider decider : lanes.values()) {
       // An owner may miss one report of a peer, so each lane's word is in two.
-      if (decider.gossipTick > 0 && (ticks - decider.gossipTick <= 1 || pool.level() < 7)) {
+      if (decider.gossipTick > 0 && ticks - decider.gossipTick <= 1) {
         reports.add(decider.gossip);
       }
     }

@@ -57,7 +57,7 @@ public final class PoolPicture implements LaneReadings {
 
   private final BooleanSupplier complete;
   private LaneTree tree;
-  private int level;
+
   private Ring ring = new Ring(List.of(), List.of());
   private DeciderRing deciders;
   private List<LaneReport> heard = List.of();
@@ -96,8 +96,8 @@ public final class PoolPicture implements LaneReadings {
   }
 
   /** {@code candidates} are the peers that may decide. */
-  public void follow(LaneTree newTree, Ring newRing, List<PeerId> candidates, int newLevel) {
-    level = newLevel;
+  public void follow(LaneTree newTree, Ring newRing, List<PeerId> candidates) {
+
     tree = newTree;
     ring = newRing;
     deciders = deciders.follows(tree, candidates) ? deciders : new DeciderRing(tree, candidates);
@@ -235,11 +235,6 @@ public final class PoolPicture implements LaneReadings {
   /** How many times its share the lane is due, where the pool serves more than all the shares. */
   double stretch(int lane) {
     return stretch > 1 && stretches(lane) ? stretch : 1;
-  }
-
-  /** That of the formats which the pool's peers may send. */
-  int level() {
-    return level;
   }
 
   public LaneTree tree() {

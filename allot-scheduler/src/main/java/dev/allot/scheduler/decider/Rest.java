@@ -18,17 +18,14 @@ public record Rest(int ticks) {
   /** A new owner must hear of every lane before it takes its picture to be complete. */
   private static final int MOST_TICKS = 8;
 
-  /** At level 6 a budget lapses after 2.5 s, however long its lane rests. */
-  private static final int MOST_UNTOLD_TICKS = 4;
-
   private static final long USUAL_RENEWAL_MS = 1_000;
 
   /** A new decider makes up for no more than 5 s in which nothing was delegated. */
   private static final long LONGEST_RENEWAL_MS = 4_000;
 
-  static Rest among(int lanes, int level) {
+  static Rest among(int lanes) {
     int ticks = Integer.highestOneBit(lanes / LANES_IN_TICK);
-    return new Rest(Math.clamp(ticks, 1, level >= 7 ? MOST_TICKS : MOST_UNTOLD_TICKS));
+    return new Rest(Math.clamp(ticks, 1, MOST_TICKS));
   }
 
   public boolean any() {

@@ -78,9 +78,7 @@ public final class Adoptions {
     Member worker = router.view().member(requireNonNull(claim.worker()));
     // A claim from before level 7 may have run for days.
     long ranMs = Math.max(0, loop.wallMs() - claim.grantedAtMs());
-    return (worker == null || state.level < OwnerMessage.Orphan.FROM_LEVEL)
-        ? claim
-        : claim.inCustodyOf(worker, state.era(), state.ageMs - ranMs);
+    return worker == null ? claim : claim.inCustodyOf(worker, state.era(), state.ageMs - ranMs);
   }
 
   /** Answers false, having changed nothing, if the claim of this removed worker is not to wait. */
@@ -132,16 +130,14 @@ public final class Adoptions {
 
   /** Call it after the view's fence. */
   public void viewChanged() {
-    if (state.level >= OwnerMessage.Orphan.FROM_LEVEL) {
-      state.claims.values().stream()
-          .filter(claim -> claim.holdsSlots() && claim.custody() == null)
-          .toList()
-          .forEach(
-              claim -> {
-                state.setClaim(claim.task(), withCustody(claim));
-                batch.use();
-              });
-    }
+    state.claims.values().stream()
+        .filter(claim -> claim.holdsSlots() && claim.custody() == null)
+        .toList()
+        .forEach(
+            claim -> {
+              state.setClaim(claim.task(), withCustody(claim));
+              batch.use();
+            });
     for (Plea plea : List.copyOf(pleas.values())) {
       if (router.view().member(plea.heir()) == null) {
         Claim claim = claimOf(plea);

@@ -191,7 +191,7 @@ public final class Claims {
             Retries.preemptible(
                 claim, task.spec().policy(), state.lanes.preemptible(queue.lanePart.lane())),
             state.attemptsSkippedBy(task.ref()),
-            task.spec().process().isSleep() || router.view().level() < 7 || gang != null
+            task.spec().process().isSleep() || gang != null
                 ? null
                 : trackRecords.granted(queue.lanePart.lane(), state.shard, claim.number(), worker),
             null);
@@ -527,7 +527,7 @@ public final class Claims {
     noteStart(claim, outcome.startedAtMs(), outcome.meteredMs());
     StartWaits.Pending wait = firstWaits.get(claim.number());
     SlowStart slowStart =
-        wait == null || outcome.prelude() == null || state.level < 7
+        wait == null || outcome.prelude() == null
             ? null
             : queue.lanePart.waits.explain(wait, outcome.prelude());
     queue.lanePart.ended(queue, claim, outcome, loop.nowMs());

@@ -84,7 +84,7 @@ public final class KeptRows {
   void keep(Map<JobRef, List<KeptResults.Success>> byJob, long block) {
     byJob.forEach(
         (job, tasks) -> {
-          if (state.level >= 7 && !isEndless(job)) {
+          if (!isEndless(job)) {
             batch.insert(RowKeys.keptResults(job, block), new KeptResults(job, tasks, state.ageMs));
           }
         });

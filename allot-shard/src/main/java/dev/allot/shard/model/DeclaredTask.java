@@ -57,15 +57,15 @@ public record DeclaredTask(@Nullable String key, long digest, @Since(7) @Nullabl
   }
 
   /** As a gap lists it once it is known to be in conflict. */
-  public DeclaredTask withKeyTaken(int level) {
-    return knownByContent(level) ? this : new DeclaredTask(TAKEN + key, digest);
+  public DeclaredTask withKeyTaken() {
+    return knownByContent() ? this : new DeclaredTask(TAKEN + key, digest);
   }
 
   /**
-   * Whether a later task with the same content is its resend, whatever the key. From level 7 that
-   * needs a task which cannot come under its own, since an identical one could be another.
+   * Whether a later task with the same content is its resend, whatever the key. That needs a task
+   * which cannot come under its own, since an identical one could be another.
    */
-  public boolean knownByContent(int level) {
-    return key == null || key.startsWith(level >= 7 ? TAKEN : MADE_UP) || wasImported();
+  public boolean knownByContent() {
+    return key == null || key.startsWith(TAKEN) || wasImported();
   }
 }

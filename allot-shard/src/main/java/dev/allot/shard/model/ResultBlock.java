@@ -55,7 +55,7 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
       @Nullable List<String> jobs,
       boolean nested,
       @Since(7) @Nullable Integer saved) {
-    public static LaneResults of(int lane, List<Task> tasks, boolean mayShare) {
+    public static LaneResults of(int lane, List<Task> tasks) {
       int states = 0;
       for (Task task : tasks) {
         states |= bitOf(task.state());
@@ -66,9 +66,9 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
       var writer =
           new CommonRun.Writer(
               Stream.of(stored).map(StoredResult::spec).filter(Objects::nonNull).toList());
-      if (mayShare) {
-        Arrays.setAll(stored, i -> stored[i].packedBy(writer));
-      }
+
+      Arrays.setAll(stored, i -> stored[i].packedBy(writer));
+
       Integer saved = writer.savedChars() == 0 ? null : Math.toIntExact(writer.savedChars());
       return new LaneResults(lane, Codec.PLAIN.encode(stored), states, jobs, true, saved);
     }

@@ -49,8 +49,8 @@ public final class CommonParts {
   }
 
   /** Stores a new task, without the part that it has in common with the one before. */
-  OpenTask insert(TaskRef ref, TaskSpec spec, long nowMs, boolean mayShare) {
-    CommonPart part = mayShare ? finder.next(spec) : null;
+  OpenTask insert(TaskRef ref, TaskSpec spec, long nowMs) {
+    CommonPart part = finder.next(spec);
     if (part == null) {
       byte[] row = batch.insert(RowKeys.task(ref), TaskRow.open(spec, nowMs));
       return new OpenTask(ref, spec, nowMs, row, null, row.length);

@@ -105,11 +105,10 @@ public final class JobLimit {
     turns.granted(more);
   }
 
-  JobPermitReport.Part report(int level) {
+  JobPermitReport.Part report() {
     reported = true;
     int keeps = Math.max(permits, inUse);
-    List<JobPermitReport.Turn> next =
-        level >= 7 ? turns.ask(queues, this::open, hadTurns() - keeps, limit()) : null;
+    List<JobPermitReport.Turn> next = turns.ask(queues, this::open, hadTurns() - keeps, limit());
     trimAgainAtMs = inOrder == (next != null) ? trimAgainAtMs : Long.MIN_VALUE;
     inOrder = next != null;
     return new JobPermitReport.Part(job, limit(), keeps, Math.max(keeps, wanted()), next);

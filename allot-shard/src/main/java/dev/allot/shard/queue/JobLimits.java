@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ public final class JobLimits {
   private final int shard;
   private final long term;
   private final LongSupplier era;
-  private final IntSupplier level;
+
   private final ShardBatch batch;
   private final Loop loop;
   private final Map<Integer, Issuer> issuers = new TreeMap<>();
@@ -48,12 +47,11 @@ public final class JobLimits {
     void send(int home, JobPermitReport report, Consumer<@Nullable List<Integer>> onAnswer);
   }
 
-  public JobLimits(
-      int shard, long term, LongSupplier era, IntSupplier level, ShardBatch batch, Loop loop) {
+  public JobLimits(int shard, long term, LongSupplier era, ShardBatch batch, Loop loop) {
     this.shard = shard;
     this.term = term;
     this.era = era;
-    this.level = level;
+
     this.batch = batch;
     this.loop = loop;
   }
@@ -197,7 +195,7 @@ public final class JobLimits {
     private void report() {
       List<JobPermitReport.Part> parts = new ArrayList<>();
       for (JobLimit limit : limits.values()) {
-        JobPermitReport.Part part = limit.report(level.getAsInt());
+        JobPermitReport.Part part = limit.report();
         if (part.wants() > 0 || (part.next() != null && !part.next().isEmpty())) {
           parts.add(part);
         }

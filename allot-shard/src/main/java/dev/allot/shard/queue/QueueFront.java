@@ -49,13 +49,13 @@ final class QueueFront {
     return tail;
   }
 
-  OpenTask append(TaskSpec spec, long nowMs, boolean mayShare) {
+  OpenTask append(TaskSpec spec, long nowMs) {
     if (lastBatch != batch.number()) {
       lastBatch = batch.number();
       lastBatchFrom = tail;
     }
     TaskRef ref = new TaskRef(queue, tail++);
-    OpenTask task = cache.parts.insert(ref, spec, nowMs, mayShare);
+    OpenTask task = cache.parts.insert(ref, spec, nowMs);
     if (cachedUpTo == ref.index() && hasRoom()) {
       cachedUpTo = tail;
       cache(task);

@@ -343,12 +343,12 @@ public final class TaskQueue {
         lastFailureBlock);
   }
 
-  public TaskRef append(TaskSpec spec, long nowMs, boolean mayShare) {
+  public TaskRef append(TaskSpec spec, long nowMs) {
     if (front.tail() == 0) {
       times = QueueTimes.beginning(nowMs);
     }
     appendedAtMs = nowMs;
-    OpenTask task = front.append(spec, nowMs, mayShare);
+    OpenTask task = front.append(spec, nowMs);
     waitingBytes += task.storedBytes();
     if (items != null) {
       items.add(task.ref().index());

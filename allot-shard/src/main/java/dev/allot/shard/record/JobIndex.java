@@ -115,7 +115,7 @@ public final class JobIndex {
   void save(@Nullable JobRecord before, JobRecord job) {
     if (before != null && before.createdAtMs != null) {
       job.createdAtMs = before.createdAtMs;
-    } else if (job.createdAtMs == null && (state.level >= 7 || whole)) {
+    } else if (job.createdAtMs == null) {
       // An older record knows only how long ago it was last sent anything.
       job.createdAtMs = Math.max(1, loop.wallMs() - Math.max(0, state.ageMs - job.sentAtAgeMs));
     }
@@ -154,7 +154,7 @@ public final class JobIndex {
 
   /** Enters the records from before level 7. A new owner begins again, and passes over most. */
   void enterOlder() {
-    if (whole || stepping || state.level < 7 || !batch.room().atLeast(Room.SHORT)) {
+    if (whole || stepping || !batch.room().atLeast(Room.SHORT)) {
       return;
     }
     List<Store.Row> rows =

@@ -358,13 +358,13 @@ public final class RecordStore {
       long most =
           Longs.max(tasks, before == null ? 0 : before.tasks(), all == null ? 0 : all.tasks());
       origin.mend = RecordRow.Mend.by(rerun, most, all);
-      origin.sealed |= state.level >= 7;
+      origin.sealed = true;
       save(origin);
     }
   }
 
   void seal(JobRecord record) {
-    if (!record.sealed && state.level >= 7) {
+    if (!record.sealed) {
       record.sealed = true;
       save(record);
     }

@@ -111,7 +111,7 @@ public final class Registry {
     record.sentAtAgeMs = state.ageMs;
     record.discountIfExpired();
     // A seal keeps a job from growing behind a follower, so what it gains before one does no harm.
-    record.neverExtended = record.endings == 0 || (state.level >= 7 && record.neverExtended);
+    record.neverExtended = record.endings == 0 || record.neverExtended;
     record.successUndone = false;
     record.subscription =
         record.subscription != null ? record.subscription : opening.subscription();
@@ -271,8 +271,7 @@ public final class Registry {
           "notify_to: the pool sends no notices until its operator gives every stable peer a --notify-program");
     }
     Map<String, String> fixed = record == null ? null : record.imagesOrNull();
-    if (state.level >= 7
-        && opening.images() != null
+    if (opening.images() != null
         && Sets.union(opening.images().keySet(), fixed == null ? Set.<String>of() : fixed.keySet())
                 .size()
             > JobRecord.MOST_IMAGES) {
@@ -441,7 +440,7 @@ public final class Registry {
               for (DeclaredTask task : tasks) {
                 if (keys.contains(task.firstKey())) {
                   arrived.add(task.digest());
-                } else if (!task.knownByContent(state.level)
+                } else if (!task.knownByContent()
                     || met.add(task.digest(), 1) >= later.count(task.digest())) {
                   rest.add(task);
                 }
@@ -476,7 +475,7 @@ public final class Registry {
               RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
               List<DeclaredTask> noted =
                   tasks.stream()
-                      .map(task -> conflicts.contains(task) ? task.withKeyTaken(state.level) : task)
+                      .map(task -> conflicts.contains(task) ? task.withKeyTaken() : task)
                       .toList();
               if (!noted.equals(tasks)) {
                 records.setGap(record, request, gap.stage(), gap.size(), noted);
@@ -565,7 +564,7 @@ public final class Registry {
     JobRecord record = records.named(name);
     if (record != null) {
       record.cancelled = true;
-      record.sealed |= state.level >= 7;
+      record.sealed = true;
       if (record.ref.livesIn(state.lanes) && checks.lookFor(record, maybeStored(record)) > 0) {
         // They may all be stored. Each shard says so before it answers the recount.
         records.recount(record);

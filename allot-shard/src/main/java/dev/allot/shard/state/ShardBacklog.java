@@ -74,7 +74,7 @@ public final class ShardBacklog {
       state.queuesByKey.remove(key);
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
-    TaskRef ref = queue.append(spec, nowMs, state.level >= 7);
+    TaskRef ref = queue.append(spec, nowMs);
     batch.insert(
         keyRow, new KeyRow(ref, digest, task.origin(), spec.accountOrNone(), 0, task.jobId()));
     state.changed(queue);

@@ -148,7 +148,7 @@ public final class ShardState {
     this.cache = cache;
     this.lanes = lanes;
     ledgers = new ShardLedgers(shard);
-    limits = new JobLimits(shard, term, () -> era, () -> level, cache.batch, loop);
+    limits = new JobLimits(shard, term, () -> era, cache.batch, loop);
     closings = new Closings(loop);
     isNew = journal.isEmpty();
     restore(journal);

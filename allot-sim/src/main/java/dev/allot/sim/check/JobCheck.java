@@ -188,9 +188,7 @@ public final class JobCheck implements Observer {
         || (!story.shutOut() && requireNonNull(story.outcome).wasSkipped());
   }
 
-  /**
-   * A job that is cancelled while it is being sent ends the wait. At level 6 the rest may yet come.
-   */
+  /** A job that is cancelled while it is being sent ends the wait. */
   private boolean followsJobCutShort(TaskStory story) {
     String reason = String.valueOf(requireNonNull(requireNonNull(story.outcome).result()).reason());
     boolean cutShort = reason.endsWith("was cancelled before all its tasks were sent");

@@ -55,8 +55,7 @@ public final class PauseCheck implements Observer {
   }
 
   private void wentBackIn(AgreedView view) {
-    if (view.level() >= 7) {
-      pausedInEpoch = Math.min(pausedInEpoch, view.epoch());
-    }
+
+    pausedInEpoch = Math.min(pausedInEpoch, view.epoch());
   }
 }

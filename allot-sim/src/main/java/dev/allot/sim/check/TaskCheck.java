@@ -338,9 +338,9 @@ public final class TaskCheck {
         && jobsShortWhenSent.containsEntry(follower, earlier.request().job());
   }
 
-  /** From level 7, a job that was cancelled before it was whole never becomes so. */
+  /** A job that was cancelled before it was whole never becomes so. */
   boolean cutShortForGood(TaskStory ofJob) {
-    return views.latest().level() >= 7 && jobsCutShort.contains(jobOf(ofJob));
+    return jobsCutShort.contains(jobOf(ofJob));
   }
 
   private static JobName jobOf(TaskStory story) {

@@ -144,7 +144,7 @@ final class LateRepeats {
       if (sent.stream().allMatch(story -> story.id() != null)) {
         next();
       } else if (sent.stream().allMatch(TaskStory::answered)) {
-        // From level 7 a cancel is for good, so there is no later work that a copy could touch.
+        // A cancel is for good, so there is no later work that a copy could touch.
         ended++;
       } else {
         pool.world().afterMs(50, this::awaitAcceptance);

@@ -26,7 +26,6 @@ import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
 import dev.allot.sim.check.ViewCheck;
 import dev.allot.sim.pool.SimulatedPool;
-import dev.allot.task.OwnerMessage;
 import dev.allot.testkit.World;
 import dev.allot.view.JoinTerms;
 import dev.allot.view.ReplicaSet;
@@ -317,10 +316,10 @@ public final class Trial {
       demandThatOnlyServiceAges(retention);
     } else if (LongRuns.drawnBy(seed)) {
       outliveSilences();
-    } else if (GangTrial.drawnBy(seed) && views.latest().level() >= 7) {
+    } else if (GangTrial.drawnBy(seed)) {
       runGangs();
     } else if (pool.stableHosts().size() <= Repairs.MOST_PEERS) {
-      if (RepairEnding.ABSENCE.drawnBy(seed) && views.latest().level() >= 7) {
+      if (RepairEnding.ABSENCE.drawnBy(seed)) {
         Dice own = new Dice(new SplittableRandom(Long.rotateLeft(seed, 17)));
         plan(new LongAbsence(pool, views, operator, teams, faults, own, log)::play);
       }
@@ -350,15 +349,12 @@ public final class Trial {
   private void outliveSilences() {
     Dice own = new Dice(new SplittableRandom(seed * LongRuns.class.getName().hashCode() + 1));
     LongRuns longRuns = new LongRuns(pool, scenario, views, tasks, runs, jobs, teams, own, log);
-    boolean parks = views.latest().level() >= OwnerMessage.Orphan.FROM_LEVEL;
-    if (parks) {
-      longRuns.drawPatience(admin);
-    }
+    longRuns.drawPatience(admin);
     boolean keeps = LongRuns.keepsRunsIn(seed);
     longRuns.begin();
-    if (parks && keeps && own.chance(0.8)) {
+    if (keeps && own.chance(0.8)) {
       longRuns.restartPeers(stops);
-    } else if (parks && own.chance(0.4)) {
+    } else if (own.chance(0.4)) {
       longRuns.silenceBriefly();
     } else if (own.chance(0.25)) {
       longRuns.cutOffForLong(adoptions);

@@ -180,18 +180,8 @@ class AdoptionStoriesTest {
   }
 
   @Test
-  void nothingIsParkedAtLevelSix() {
-    stage = stageOf(lane(1), host -> host.install(() -> new Release("0.8.0", 6, 6)));
-    String id = start(LONG);
-    cut();
-    stage.world.runForMs(18_000);
-
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
-  }
-
-  @Test
   void aRunFromBeforeTheUpgradesFinishIsKeptToo() {
-    stage = stageOf(lane(1), host -> host.install(() -> new Release("0.8.0", 6, 6)));
+    stage = stageOf(lane(1), host -> host.install(() -> new Release("0.9.0", 7, 7)));
     for (SimulatedHost host : stage.pool.hosts()) {
       host.machine().crash();
       host.install(() -> Release.OWN);
@@ -199,7 +189,7 @@ class AdoptionStoriesTest {
       assertThat(stage.pool.await(requireNonNull(host.peer())::caughtUp, 30_000)).isTrue();
     }
     String id = start(ONCE);
-    assertThat(stage.view().level()).isEqualTo(6);
+    assertThat(stage.view().level()).isEqualTo(7);
     stage.call(PoolApi::finishUpgrade);
     stage.world.runForMs(2_000);
     Fabric.Split split = cut();

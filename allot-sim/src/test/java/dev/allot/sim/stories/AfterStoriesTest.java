@@ -12,7 +12,6 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
-import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -75,7 +74,6 @@ class AfterStoriesTest {
   }
 
   @Test
-  @AtLevel6
   void aFailureCancelsAllThatFollowsAtOnceAndSaysWhy() {
     stage.submit(3, task("a", "compile", 600_000).build());
     String victim = submit(task("a", "compile", 600_000));
@@ -88,45 +86,10 @@ class AfterStoriesTest {
     assertThat(resultOf(stage.task(links.getLast())).reason()).contains("job compile in lane a");
     assertThat(resultOf(stage.task(test)).reason())
         .contains("job link (id %d) in another lane".formatted(stage.jobs("link").getFirst().id()));
-    String late = submit(link("a", "compile"));
+    String late = submit(task("a", "late", 10).after(List.of("compile")));
     stage.world.runForMs(1_000);
     assertThat(stage.task(late).state()).isEqualTo(Task.State.CANCELLED);
     assertThat(stage.runs(_ -> true)).hasSize(4);
-  }
-
-  @Test
-  @AtLevel6
-  void soDoesTheFailureOfATaskThatJoinsTheJobLater() {
-    // Each key picks a shard, and only the one with the long task is still listened to.
-    for (String key : List.of("w", "x", "y", "z")) {
-      submit(task("a", "compile-" + key, 600_000));
-      String link = submit(task("a", "link-" + key, 10).after(List.of("compile-" + key)));
-      stage.world.runForMs(2_000);
-
-      TaskRequest.Builder failing = TaskRequest.builder("a").command(List.of("false"));
-      stage.submit(List.of(failing.job("compile-" + key).build().withKey(key)));
-      stage.world.runForMs(3_000);
-
-      assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
-    }
-  }
-
-  @Test
-  @AtLevel6
-  void eachLinkWaitsForWhatWasSentBeforeItOrWithIt() {
-    stage.submit(1, task("a", "compile", 1_000).build());
-    stage.submit(20, link("a", "compile").build());
-    stage.world.runForMs(3_000);
-    assertThat(stage.jobs("link")).map(Job::succeeded).containsExactly(20L);
-
-    List<TaskRequest> again =
-        new ArrayList<>(Collections.nCopies(20, link("a", "compile").build()));
-    again.add(task("a", "compile", 10_000).build());
-    stage.submit(again);
-    stage.world.runForMs(9_000);
-    assertThat(stage.jobs("link")).map(Job::waiting).containsExactly(20L);
-    stage.world.runForMs(2_000);
-    assertThat(stage.jobs("link")).map(Job::succeeded).containsExactly(40L);
   }
 
   @Test
@@ -176,23 +139,6 @@ class AfterStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aCycleIsRefusedAndStoresNothing() {
-    TaskRequest first = task("a", "x", 10).after(List.of("y")).build();
-    assertFails(
-        () -> send(List.of(first, task("a", "y", 10).after(List.of("x")).build())),
-        ApiError.Code.INVALID);
-    assertThat(stage.jobs(null)).isEmpty();
-
-    submit(task("a", "x", 600_000));
-    submit(task("b", "middle", 10).after(List.of("x")));
-    submit(task("a", "y", 10).after(List.of("middle")));
-    assertThatThrownBy(() -> stage.send(List.of(first), new OpenPart("a", "x", "p", 1L, null)))
-        .hasMessageContaining("cycle");
-    assertThat(stage.jobs("x")).allMatch(job -> job.missing() == 0 && job.openParts().isEmpty());
-  }
-
-  @Test
   void aJobThatOutlastsTheRetentionStillCounts() {
     keepResultsFor("10s");
     stage.submit(40, task("a", "compile", 10).jobSize(41).build());
@@ -224,27 +170,6 @@ class AfterStoriesTest {
     stage.world.runForMs(120_000);
     submit(task("a", "compile", 10));
     assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L);
-  }
-
-  @Test
-  @AtLevel6
-  void aLateLinkIsCancelledByAnExpiredFailureInAnotherLaneOfItsJob() {
-    keepResultsFor("10s");
-    cancel(
-        stage
-            .submit(
-                List.of(
-                    task("b", "compile", 600_000).build(), task("a", "compile", 900_000).build()))
-            .subList(0, 1));
-    stage.world.runForMs(600_000);
-    assertThat(stage.jobs("compile")).map(Job::cancelled).containsExactly(0L, 1L);
-
-    String link = submit(link("a", "compile"));
-    stage.world.runForMs(2_000);
-
-    assertThat(stage.task(link).state()).isEqualTo(Task.State.CANCELLED);
-    stage.world.runForMs(360_000);
-    assertThat(stage.jobs("compile")).isEmpty();
   }
 
   @Test
@@ -427,45 +352,11 @@ class AfterStoriesTest {
     assertThat(resultOf(stage.task(link)).reason()).contains("before all its tasks were sent");
   }
 
-  @Test
-  @AtLevel6
-  void aRequestWithOneJobInTwoLanesIsWaitedForInBoth() {
-    stage.submit(
-        List.of(
-            task("a", "compile", 10).build(),
-            task("b", "compile", 5_000).build(),
-            link("a", "compile").build()));
-    stage.world.runForMs(10_000);
-
-    assertThat(startOf("link")).isGreaterThanOrEqualTo(endOf("compile"));
-  }
-
   /** Some of the tasks of a compile job of that size. */
   private static List<TaskRequest> items(int from, int to, int size) {
     return IntStream.range(from, to)
         .mapToObj(item -> task("a", "compile", 10).key("compile:" + item).jobSize(size).build())
         .toList();
-  }
-
-  @Test
-  @AtLevel6
-  void ofTwoRequestsThatCloseACycleAtOneMomentOneIsRefused() {
-    submit(task("a", "x", 8_000));
-    submit(task("a", "y", 8_000));
-    List<ApiError> errors = new ArrayList<>();
-
-    for (List<String> pair : List.of(List.of("x", "y"), List.of("y", "x"))) {
-      TaskRequest task = task("a", pair.getFirst(), 10).after(List.of(pair.getLast())).build();
-      stage
-          .pool
-          .host(0)
-          .<List<Submission>>call(
-              (api, reply) -> api.submit(List.of(task), reply), Reply.of(_ -> {}, errors::add));
-    }
-    stage.world.runForMs(20_000);
-
-    assertThat(errors).isNotEmpty().allMatch(error -> error.message().contains("cycle"));
-    assertThat(stage.jobs(null)).map(Job::state).containsOnly(Job.State.SUCCEEDED);
   }
 
   @Test

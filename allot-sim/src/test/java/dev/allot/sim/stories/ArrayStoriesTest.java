@@ -67,16 +67,6 @@ class ArrayStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aPoolOfLevel6TakesAnArrayAndStoresItsElementsWhole() {
-    send(TASK, "1-20");
-
-    assertThat(storedBytes("6d", "6f")).isZero();
-    assertThat(page(WAITING).tasks()).hasSize(20);
-    assertThat(send(TASK, "1-20").status()).isEqualTo(Submission.Status.DUPLICATE);
-  }
-
-  @Test
   void cancelledElementsTakeLittleRoomAndAreReadAndRerunWhole() {
     send(TASK, "1-1000");
     stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));

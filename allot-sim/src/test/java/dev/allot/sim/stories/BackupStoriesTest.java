@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -301,113 +300,6 @@ class BackupStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aJobOfWhichOnlyOneLaneWasSavedIsUnknown() {
-    Stage stage = PipelineStage.open();
-    Consumer<String> send =
-        job -> stage.submit(List.of(Stage.inJob("a", job), Stage.inJob("b", job)));
-    send.accept("before");
-    Set<Integer> begun = new HashSet<>();
-    SimulatedBackup backup =
-        SimulatedBackup.take(
-            stage,
-            shard -> {
-              if (begun.add(shard)) {
-                send.accept("during" + shard);
-              }
-            });
-
-    Stage restored = empty(stage, 1, 3);
-    backup.restore(restored, () -> {});
-    restored.world.runForMs(10_000);
-
-    assertThat(restored.jobs("before"))
-        .hasSize(2)
-        .allMatch(job -> job.state() == Job.State.SUCCEEDED);
-    assertThat(
-            begun.stream()
-                .map(shard -> restored.jobs("during" + shard))
-                .filter(lanes -> lanes.size() == 1))
-        .isNotEmpty()
-        .allMatch(lanes -> lanes.getFirst().state() == Job.State.UNKNOWN);
-  }
-
-  @Test
-  @AtLevel6
-  void aJobThatWasExtendedInOnlySomeOfItsLanesDoesNotSucceed() {
-    Stage stage = PipelineStage.open();
-    List<String> jobs = IntStream.range(0, 64).mapToObj(i -> "joint" + i).toList();
-    jobs.forEach(job -> stage.submit(inBothLanes(job, 0)));
-    Set<Integer> begun = new HashSet<>();
-    SimulatedBackup backup =
-        SimulatedBackup.take(
-            stage,
-            shard -> {
-              if (begun.add(shard)) {
-                jobs.subList(8 * shard, 8 * shard + 8)
-                    .forEach(job -> stage.submit(inBothLanes(job, 1)));
-              }
-            });
-
-    Stage restored = empty(stage, 1, 3);
-    backup.restore(restored, () -> {});
-    restored.world.runForMs(10_000);
-
-    assertThat(jobs.stream().map(restored::jobs).filter(BackupStoriesTest::allSucceeded))
-        .isNotEmpty()
-        .allMatch(BackupStoriesTest::alikeInBoth);
-  }
-
-  @Test
-  @AtLevel6
-  void aRequestThatReachedOnlyOneLaneLeavesNoDoubtOnceItIsSentAgain() {
-    Stage stage = withLanesApart();
-    List<String> jobs = IntStream.range(0, 16).mapToObj(i -> "joint" + i).toList();
-    List<SimulatedHost> away = stage.replicas(1);
-    jobs.forEach(job -> stage.submit(inBothLanes(job, 0)));
-    away.forEach(host -> host.machine().crash());
-    List<TaskRequest> more = jobs.stream().flatMap(job -> inBothLanes(job, 1).stream()).toList();
-    assertThat(
-            SimulatedBackup.<List<Submission>>insist(
-                stage, (api, reply) -> api.submit(more, reply)))
-        .anyMatch(answer -> answer.status() == Submission.Status.REFUSED);
-    away.forEach(stage.pool::start);
-    stage.world.runForMs(40_000);
-    stage.send(more);
-
-    Stage restored = empty(stage, 1, 3);
-    SimulatedBackup.take(stage, _ -> {}).restore(restored, () -> {});
-    restored.world.runForMs(10_000);
-
-    assertThat(restored.jobs(null)).hasSize(32).matches(BackupStoriesTest::allSucceeded);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  @AtLevel6
-  void aJobOfWhichARefillHasLostALaneDoesNotSucceed(int savedRequests) {
-    Stage stage = withLanesApart();
-    List<String> jobs = IntStream.range(0, 64).mapToObj(i -> "joint" + i).toList();
-    if (savedRequests > 0) {
-      jobs.forEach(job -> stage.submit(inBothLanes(job, 0)));
-    }
-    stage.world.runForMs(5_000);
-    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> {});
-    jobs.forEach(job -> stage.submit(inBothLanes(job, 1)));
-    stage.world.runForMs(5_000);
-
-    List<Integer> lost = destroy(stage, 1);
-    String id = backup.refill(stage, lost);
-    lost.forEach(shard -> backup.send(stage, id, shard, () -> {}));
-    SimulatedBackup.finish(stage, id);
-    stage.world.runForMs(30_000);
-
-    assertThat(jobs.stream().map(stage::jobs).filter(BackupStoriesTest::allSucceeded))
-        .isNotEmpty()
-        .allMatch(BackupStoriesTest::alikeInBoth);
-  }
-
-  @Test
   void aRefillThatHasFinishedMayBeRunAgain() {
     Stage stage = withLanesApart();
     List<String> ids = new ArrayList<>(stage.submit(40, sleep("a", 10, 0, 1, "gpu")));
@@ -427,19 +319,6 @@ class BackupStoriesTest {
 
   private static Stage withLanesApart() {
     return new Stage(8, Map.of("a", lane(1), "b", lane(1)), peers(12, 4));
-  }
-
-  private static boolean alikeInBoth(List<Job> lanes) {
-    return lanes.size() == 2 && lanes.getFirst().succeeded() == lanes.getLast().succeeded();
-  }
-
-  private static List<TaskRequest> inBothLanes(String job, int number) {
-    String key = job + ":" + number;
-    return List.of(Stage.inJob("a", job).withKey(key), Stage.inJob("b", job).withKey(key));
-  }
-
-  private static boolean allSucceeded(List<? extends Job> lanes) {
-    return !lanes.isEmpty() && lanes.stream().allMatch(job -> job.state() == Job.State.SUCCEEDED);
   }
 
   @Test

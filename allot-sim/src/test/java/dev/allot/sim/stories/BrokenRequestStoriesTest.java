@@ -20,11 +20,9 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
 import dev.allot.lane.Lane;
-import dev.allot.lane.LaneTree;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
-import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -34,8 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that are refused again and again, or whose peer dies while it handles them. */
 class BrokenRequestStoriesTest {
@@ -44,25 +40,6 @@ class BrokenRequestStoriesTest {
       Map.of("a", lane(1), "b", lane(1), "small", SMALL);
 
   private final Stage stage = new Stage(4, LANES, peers(16, 4));
-
-  @Test
-  @AtLevel6
-  void keylessTasksThatAreRefusedSeveralTimesAreMissedOnce() {
-    List<TaskRequest> left = frames("small", 0, 20);
-    while (!left.isEmpty()) {
-      List<TaskRequest> sent = left;
-      List<Submission> answers = stage.send(sent);
-      left =
-          IntStream.range(0, sent.size())
-              .filter(i -> answers.get(i).id() == null)
-              .mapToObj(sent::get)
-              .toList();
-      stage.world.runForMs(1_000);
-      assertThat(stage.jobs("frames")).map(Job::missing).containsExactly((long) left.size());
-    }
-
-    assertSucceeds(follow("a"));
-  }
 
   @Test
   void aConflictThatIsSentTwiceIsMissedOnce() {
@@ -76,106 +53,6 @@ class BrokenRequestStoriesTest {
     stage.close("a", "frames", "p");
 
     assertSucceeds(follow("a"));
-  }
-
-  @Test
-  @AtLevel6
-  void theKeylessRequestsOfAPeerThatDiedMayComeAgainInAnyOrder() {
-    List<List<TaskRequest>> requests =
-        IntStream.range(0, 10).mapToObj(i -> frames("a", 2 * i, 2)).toList();
-    dieAfterOpening(requests);
-
-    requests.reversed().forEach(stage::submit);
-
-    assertSucceeds(follow("a"));
-  }
-
-  @Test
-  @AtLevel6
-  void aKeylessRequestMayOutliveSeveralPeers() {
-    dieAfterOpening(List.of(frames("a", 0, 3)));
-    dieAfterOpening(List.of(frames("a", 0, 3)));
-
-    stage.submit(frames("a", 0, 3));
-
-    assertSucceeds(follow("a"));
-  }
-
-  @Test
-  @AtLevel6
-  void aResendUnderNewKeysCountsThoughItsOwnPeerDies() {
-    dieAfterOpening(List.of(keyed("auto-first", frames("a", 0, 3))));
-
-    sendAndDie(List.of(keyed("auto-second", frames("a", 0, 3))), Response.Admissions.class);
-    stage.world.runForMs(10_000);
-
-    assertSucceeds(follow("a"));
-  }
-
-  @Test
-  @AtLevel6
-  void aRequestThatStoresNothingGivesItsJobNoSibling() {
-    TaskRequest first = inJob("a", "frames").toBuilder().key("k").sleepMs(3_000L).build();
-    stage.submit(List.of(first));
-    String follower = follow("a");
-    stage.submit(4, inJob("small", "filler").toBuilder().needs(List.of("nothing")).build());
-
-    stage.send(List.of(first, inJob("small", "frames")));
-
-    assertSucceeds(follower);
-  }
-
-  @Test
-  @AtLevel6
-  void aFollowerDoesNotPassOverALaneWhoseRecordIsYetToBeOpened() {
-    List<TaskRequest> both =
-        List.of(
-            inJob("a", "frames").withKey("k"),
-            inJob("small", "frames").toBuilder().key("k").sleepMs(20_000L).build());
-    assertThat(homeIn("a")).isNotEqualTo(homeIn("small"));
-    stage.replicas(homeIn("small")).getFirst().machine().crash();
-    sendAndDie(List.of(both), Response.JobsOpened.class);
-    stage.world.runForMs(10_000);
-    assertThat(stage.jobs("frames")).map(Job::lane).containsExactly("a");
-    TaskRequest follower = inJob("a", "report").toBuilder().after(List.of("frames")).build();
-
-    assertThat(stage.send(List.of(follower)))
-        .map(Submission::status)
-        .containsExactly(Submission.Status.REFUSED);
-
-    stage.submit(both);
-    String id = stage.submit(1, follower).getFirst();
-    stage.world.runForMs(10_000);
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
-    stage.world.runForMs(11_000);
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  @AtLevel6
-  void aFollowerWaitsForALaneThatIsExtendedAfterItHadSucceeded(boolean peerDies) {
-    TaskRequest slow = inJob("a", "frames").toBuilder().sleepMs(3_000L).build();
-    stage.submit(List.of(slow, inJob("small", "frames")));
-    List<TaskRequest> more =
-        List.of(
-            inJob("a", "frames").withKey("k"),
-            inJob("small", "frames").toBuilder().key("k").sleepMs(20_000L).build());
-    if (peerDies) {
-      stage.world.runForMs(4_000);
-      stage.replicas(homeIn("small")).getFirst().machine().crash();
-      sendAndDie(List.of(more), Response.JobsOpened.class);
-      stage.world.runForMs(10_000);
-      assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(1L, 0L);
-    }
-    String id = follow("a");
-    stage.world.runForMs(1_000);
-    stage.submit(more);
-
-    stage.world.runForMs(10_000);
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
-    stage.world.runForMs(11_000);
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   @Test
@@ -248,20 +125,6 @@ class BrokenRequestStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aRemovedLaneStaysWhileItsJobCanBeCancelled() {
-    stage.send(frames("a", 0, 1), new OpenPart("b", "frames", "p", null, null));
-    String follower = follow("a");
-
-    stage.forceLanes(Map.of("a", lane(1), "small", SMALL));
-    stage.world.runForMs(120_000);
-    stage.<List<Job>>call((api, reply) -> api.cancelJob("b", "frames", reply));
-    stage.world.runForMs(1_000);
-
-    assertThat(stage.task(follower).state()).isEqualTo(Task.State.CANCELLED);
-  }
-
-  @Test
   void theLimitOfOpenPartsHoldsForANewJobAndLetsThemBeClosed() {
     OpenPart[] parts =
         IntStream.rangeClosed(0, 1_000)
@@ -273,11 +136,6 @@ class BrokenRequestStoriesTest {
     stage.send(frames("a", 0, 1), new OpenPart("a", "frames", "try/last", null, true));
 
     assertSucceeds(follow("a"));
-  }
-
-  private void dieAfterOpening(List<List<TaskRequest>> requests) {
-    sendAndDie(requests, Response.JobsOpened.class);
-    assertThat(stage.jobs("frames")).map(Job::total).containsExactly(0L);
   }
 
   /** The peer dies as the first answer of this kind sets out. */
@@ -316,19 +174,10 @@ class BrokenRequestStoriesTest {
         .orElseThrow();
   }
 
-  private int homeIn(String lane) {
-    LaneTree lanes = stage.view().poolConfig().lanes();
-    return JobRef.named(requireNonNull(lanes.leaf(lane)), "frames").homeIn(lanes);
-  }
-
   private static List<TaskRequest> frames(String lane, int first, int count) {
     return IntStream.range(first, first + count)
         .mapToObj(i -> inJob(lane, "frames").toBuilder().sleepMs(10L + i).build())
         .toList();
-  }
-
-  private static List<TaskRequest> keyed(String prefix, List<TaskRequest> tasks) {
-    return tasks.stream().map(task -> task.withKey(prefix + task.sleepMs())).toList();
   }
 
   private String follow(String lane) {

@@ -19,7 +19,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A worker-only peer has only an excerpt of the view, and skips the epochs that leave it alone. */
-@AtLevel6
 class CallsThroughWorkersTest {
   private final Stage stage =
       new Stage(1, Map.of("a", lane(1)), peers(5, 2), peers(2, 2).asWorkerOnly());
@@ -52,7 +51,6 @@ class CallsThroughWorkersTest {
     String lost = restartWithoutADisk();
 
     assertThat(stage.waitingFor(stage.pool.host(0))).contains(lost, "allot forget");
-    assertThat(stage.waitingFor(worker)).contains(lost, "allot forget");
   }
 
   @Test

@@ -61,11 +61,9 @@ final class Disasters {
   static void force(Stage stage, int shard) {
     long term = stage.view().shards().set(shard).term();
     stage.<String>call((api, reply) -> api.forceRecovery(shard, true, reply));
-    if (stage.view().level() >= 7) {
-      assertThat(stage.view().shards().set(shard).term()).isGreaterThan(term);
-      if (stage.view().poolConfig().restores().stream().noneMatch(ShardRestore::pending)) {
-        resume(stage);
-      }
+    assertThat(stage.view().shards().set(shard).term()).isGreaterThan(term);
+    if (stage.view().poolConfig().restores().stream().noneMatch(ShardRestore::pending)) {
+      resume(stage);
     }
   }
 

@@ -199,7 +199,6 @@ class DiskStoriesTest {
   @ParameterizedTest
   @EnumSource(names = {"LOW", "SHORT", "SCARCE", "RESERVE"})
   @Tag("sweep")
-  @AtLevel6
   void aLargeJobsCancelIsAnsweredAtOnceOnATightDiskAndOutlastsItsOwners(Room room) {
     Stage stage = stage(3);
     stage.world.machines().forEach(machine -> machine.disk().setMarginBytes(64 << 20));
@@ -224,13 +223,12 @@ class DiskStoriesTest {
     assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(10_000L);
     assertThat(stage.runs(_ -> true)).hasSize(12);
 
-    stage.submit(5, task);
+    stage.submit(5, task.toBuilder().job("next").build());
     stage.world.runForMs(1_000);
-    assertThat(stage.jobs("j")).map(Job::running).containsExactly(5L);
+    assertThat(stage.jobs("next")).map(Job::running).containsExactly(5L);
   }
 
   @Test
-  @AtLevel6
   void aCancelThatSlowDisksDrawOutIsAnsweredInTimeAndTakesNoLaterTaskWithIt() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 0));
     IntStream.range(0, 20).forEach(_ -> stage.submit(1_000, Stage.inJob("a", "j")));
@@ -241,7 +239,7 @@ class DiskStoriesTest {
         stage.call((api, reply) -> api.submit(List.of(Stage.inJob("a", "j")), reply));
 
     assertThat(job.waiting()).isPositive();
-    assertThat(requireNonNull(later.getFirst().error()).message()).contains("being cancelled");
+    assertThat(requireNonNull(later.getFirst().error()).message()).contains("cancelled");
     stage.world.runForMs(60_000);
     assertThat(stage.jobs("j")).map(Job::cancelled).containsExactly(20_000L);
   }

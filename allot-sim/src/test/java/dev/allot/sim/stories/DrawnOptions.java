@@ -59,7 +59,7 @@ final class DrawnOptions {
   }
 
   private boolean draws(int oneIn) {
-    return stage().view().level() >= 7 && random.nextInt(oneIn) == 0;
+    return random.nextInt(oneIn) == 0;
   }
 
   TaskRequest.Builder addTo(TaskRequest.Builder task) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
-import dev.allot.api.OpenPart;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Machine;
@@ -47,33 +46,6 @@ class ExpiredNameStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(stage.task(follower).state()).isEqualTo(Task.State.CANCELLED);
-  }
-
-  @Test
-  @AtLevel6
-  void anOldJobOfTwoLanesDoesNotJoinANewOneOfTwoOthers() {
-    followUntilExpired(List.of(failing("a"), build("b")));
-    stage.submit(List.of(build("c"), build("d")));
-    String follower = follow();
-    stage.world.runForMs(5_000);
-
-    assertThat(stage.task(follower).state()).isEqualTo(Task.State.SUCCEEDED);
-    assertThat(stage.jobs("build")).map(Job::lane).containsExactly("c", "d");
-  }
-
-  @Test
-  @AtLevel6
-  void norDoesItStandForALaneThatTheNewOneLacks() {
-    followUntilExpired(List.of(build("a"), build("b")));
-
-    stage.send(List.of(build("c")), new OpenPart("b", "build", "p", 1L, null));
-    String follower = follow();
-    stage.world.runForMs(5_000);
-
-    assertThat(stage.jobs("build"))
-        .map(Job::state)
-        .containsExactly(Job.State.INCOMPLETE, Job.State.SUCCEEDED);
-    assertThat(stage.task(follower).state()).isEqualTo(Task.State.WAITING);
   }
 
   @Test

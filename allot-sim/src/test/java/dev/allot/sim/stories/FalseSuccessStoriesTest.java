@@ -11,7 +11,6 @@ import dev.allot.api.Job;
 import dev.allot.api.JobInput;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
-import dev.allot.api.OpenPart;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -109,22 +108,6 @@ class FalseSuccessStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @AtLevel6
-  void theFollowerOfAnAbsentItemIsRerunOnceThatHasCome(boolean rerunBefore) {
-    send((rerunBefore ? tooSlow("fetch") : quick("fetch")).key("fetch:1"));
-    send(quick("parse").key("parse:2").afterEach("fetch"));
-    mend("a", "fetch");
-    pass(8);
-    send(quick("fetch").key("fetch:2"));
-
-    assertThat(mend("a", "fetch").followers()).isNotEmpty();
-    pass(2);
-
-    assertThat(job(stage, "parse").state()).isEqualTo(Job.State.SUCCEEDED);
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"tools-2", "fetch.rerun-1"})
   void aRerunAfterAnotherJobStillWaitsForItsItem(String after) {
     send(tooSlow("tools"), quick("tools-2"), quick("fetch").key("fetch:1").hold(true));
@@ -169,20 +152,6 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aCleanUpWaitsForARerunThoughTheJobFailsAnew() {
-    send(tooSlow("work"));
-    mend("a", "work");
-    send(quick("tidy").afterAny(List.of("work")));
-    send(tooSlow("work"));
-
-    assertThat(runsOf(stage, "tidy")).isEmpty();
-    assertThat(job(stage, "work").rerunId()).isEqualTo(job(stage, "work.rerun-1").id());
-    pass(10);
-    assertThat(runsOf(stage, "tidy")).hasSize(1);
-  }
-
-  @Test
   void aRerunInTwoStepsMendsAndTakesNoOtherTask() {
     send(tooSlow("work"), quick("work").hold(true));
     cancel(stage, "work");
@@ -199,16 +168,6 @@ class FalseSuccessStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void oneSkippedLaneSkipsNoFollower() {
-    send(quick("probe"));
-    send(quick("work"), quick("work").lane("b").afterFailure(List.of("probe")));
-    send(quick("publish").after(List.of("work")));
-
-    assertThat(runsOf(stage, "publish")).hasSize(1);
-  }
-
-  @Test
   void aRerunFollowsTheJobThatItsTaskDid() {
     send(tooSlow("build"));
     send(quick("link").lane("b").after(List.of("build")));
@@ -219,71 +178,6 @@ class FalseSuccessStoriesTest {
     assertThat(runsOf(stage, "link.rerun-1")).isEmpty();
     pass(10);
     assertThat(runsOf(stage, "link.rerun-1")).hasSize(1);
-  }
-
-  @Test
-  @AtLevel6
-  void rerunsThatWereMadeLaneByLaneAreOneJob() {
-    send(quick("build").hold(true), tooSlow("build").lane("b"));
-    cancel(stage, "build");
-    stage.rerun("a", "build");
-    mend("b", "build");
-
-    send(quick("link").after(List.of("build.rerun-1")));
-    assertThat(runsOf(stage, "link")).isEmpty();
-    pass(10);
-    assertThat(runsOf(stage, "link")).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @AtLevel6
-  void aLaneThatExpiresAndComesBackIsNotMissed(boolean followedAfterItExpired) {
-    keepResultsFor20s();
-    send(sleep("work", 80_000), quick("work").lane("b"));
-    pass(followedAfterItExpired ? 60 : 0);
-    send(quick("publish").after(List.of("work")));
-    pass(followedAfterItExpired ? 0 : 60);
-    assertThat(stage.jobs("work")).hasSize(1);
-
-    send(quick("work"), tooSlow("work").lane("b"));
-    pass(25);
-
-    assertThat(job(stage, "publish").cancelled()).isEqualTo(1);
-  }
-
-  @Test
-  @AtLevel6
-  void aFailedLaneStaysWhileAnothersRerunIsUnderWay() {
-    keepResultsFor20s();
-    send(tooSlow("build"), tooSlow("build").lane("b").sleepMs(100_000L));
-    mend("b", "build");
-    pass(70);
-
-    send(quick("deploy").lane("b").after(List.of("build")));
-
-    assertThat(job(stage, "deploy").cancelled()).isEqualTo(1);
-    pass(100);
-    assertThat(stage.jobs(null)).isEmpty();
-  }
-
-  @Test
-  @AtLevel6
-  void aLaneThatGetsNoTaskCancelsNoFollower() {
-    stage.send(
-        List.of(quick("work").build()),
-        new OpenPart("a", "work", "p", null, null),
-        new OpenPart("b", "work", "p", null, null));
-    send(
-        quick("next").after(List.of("work")),
-        quick("next").afterAny(List.of("work")),
-        quick("next").afterFailure(List.of("work")));
-
-    stage.close("a", "work", "p");
-    stage.close("b", "work", "p");
-    pass(2);
-
-    assertThat(job(stage, "next")).extracting(Job::succeeded, Job::skipped).containsExactly(2L, 1L);
   }
 
   @Test

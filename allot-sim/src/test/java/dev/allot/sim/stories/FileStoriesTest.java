@@ -2,8 +2,6 @@ package dev.allot.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.allot.api.Explanation;
-import dev.allot.api.JobInput;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
@@ -11,7 +9,6 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.spec.ImagePin;
-import dev.allot.task.Outcome;
 import dev.allot.testkit.Commands;
 import java.util.List;
 import java.util.Map;
@@ -28,33 +25,6 @@ class FileStoriesTest {
           Stage.peers(2, 2),
           GpuTasks.peer(2, 1),
           Stage.peers(1, 2, "rare"));
-
-  @Test
-  @AtLevel6
-  void aTakerOfAnExtendedJobWaitsInItsQueueAndStartsAsThatJobEnds() {
-    stage.submit(1, PipelineStage.sleep("map", 10).build());
-    stage.submit(2, PipelineStage.sleep("filler", 5_000).needs(List.of("rare")).build());
-    List<String> taker =
-        stage.submit(
-            1,
-            command()
-                .job("reduce")
-                .needs(List.of("rare"))
-                .after(List.of("map"))
-                .inputFrom(List.of(JobInput.of("map")))
-                .build());
-    stage.world.runForMs(2_000);
-    stage.submit(1, PipelineStage.sleep("map", 100_000).build());
-    onEachHost(host -> host.inputsLacking = Outcome.Cause.TOO_EARLY.reason + "map");
-    stage.world.runForMs(99_000);
-
-    assertThat(stage.task(taker.getFirst()).attempts()).isBetween(1, 3);
-    assertThat(stage.why(taker.getFirst())).isEqualTo(Explanation.Cause.AFTER_JOB);
-
-    onEachHost(host -> host.inputsLacking = null);
-    stage.world.runForMs(3_000);
-    assertThat(stage.states(taker)).containsOnly(Task.State.SUCCEEDED);
-  }
 
   @Test
   void aTaskThatOnlyWaitsForTheStoreGivesUpItsGpu() {
@@ -119,23 +89,6 @@ class FileStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void twoSendersWhoBeginAJobInTwoLanesRunOneImage() {
-    var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
-    var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
-    TaskRequest.Builder task = command().job("train").image(early.name());
-    stage.submit(1, early.addTo(task.build()));
-    stage.submit(List.of(late.addTo(task.build()), late.addTo(task.lane("b").build())));
-    stage.world.runForMs(1_000);
-
-    assertThat(
-            PipelineStage.runsOf(stage, "train").stream()
-                .map(run -> run.request().image())
-                .distinct())
-        .hasSize(1);
-  }
-
-  @Test
   void soDoTwoWhoBeginItAtOnceInDifferentSetsOfLanes() {
     var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
     var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
@@ -156,24 +109,6 @@ class FileStoriesTest {
                 .map(run -> run.request().image())
                 .distinct())
         .hasSize(1);
-  }
-
-  @Test
-  @AtLevel6
-  void aLaneThatJoinsAJobKeepsItsImageForLaterTasks() {
-    var early = new ImagePin("hub.test/app:v1", "sha256:" + "1".repeat(64));
-    var late = new ImagePin(early.name(), "sha256:" + "2".repeat(64));
-    TaskRequest inA = command().job("train").image(early.name()).build();
-    TaskRequest inB = inA.toBuilder().lane("b").build();
-    stage.submit(1, early.addTo(inB));
-    stage.submit(List.of(late.addTo(inA), inB.toBuilder().image(null).build()));
-    stage.submit(1, late.addTo(inA));
-    stage.world.runForMs(1_000);
-
-    assertThat(PipelineStage.runsOf(stage, "train"))
-        .hasSize(4)
-        .map(run -> run.request().image())
-        .containsOnly(early.name() + "@" + early.digest(), null);
   }
 
   private static TaskRequest.Builder command() {

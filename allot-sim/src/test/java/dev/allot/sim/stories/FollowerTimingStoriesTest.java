@@ -4,18 +4,14 @@ import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.runsOf;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.Job;
-import dev.allot.api.JobInput;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.RerunProgress;
-import dev.allot.api.Task;
 import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,10 +46,10 @@ class FollowerTimingStoriesTest {
   }
 
   @Test
-  @AtLevel6
   void anItemCountsThoughItExpiresWhileItsFollowerWaitsForAnotherJob() {
     keepResultsFor("10s");
-    stage.submit(List.of(sleep("j", 1).key("j:1").build(), sleep("slow", 30_000).build()));
+    stage.submit(
+        List.of(sleep("j", 1).key("j:1").jobSize(2).build(), sleep("slow", 30_000).build()));
     stage.submit(1, sleep("next", 1).position(1L).afterEach("j").after(List.of("slow")).build());
     stage.world.runForMs(1_000);
     stage.submit(List.of(sleep("j", 1).key("j:2").build()));
@@ -63,23 +59,6 @@ class FollowerTimingStoriesTest {
     assertThat(runsOf(stage, "next")).isEmpty();
     stage.world.runForMs(7_000);
     assertThat(job(stage, "next").succeeded()).isEqualTo(2);
-  }
-
-  @Test
-  @AtLevel6
-  void aRerunThatIsExtendedAfterItsFirstTasksHaveExpiredMendsItsJob() {
-    keepResultsFor("20s");
-    stage.submit(1, sleep("j", 500).timeLimitMs(100L).build());
-    stage.world.runForMs(2_000);
-    stage.rerun(new JobRerun("a", "j", null, null, null, null, null, null, 1_000L, null));
-    List<String> later = stage.submit(1, sleep("j", 1).hold(true).build());
-    stage.world.runForMs(28_000);
-    stage.<Task>call((api, reply) -> api.cancel(later.getFirst(), reply));
-
-    stage.rerun(new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null));
-    stage.world.runForMs(2_000);
-
-    assertThat(job(stage, "j").state()).isEqualTo(Job.State.SUCCEEDED);
   }
 
   @Test
@@ -130,23 +109,6 @@ class FollowerTimingStoriesTest {
 
     assertThat(job(stage, "undo").state())
         .isEqualTo(needed ? Job.State.FAILED : Job.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
-  void aJobCannotComeToWaitForATaskThatIsYetToTakeItsFiles() {
-    stage.submit(1, sleep("j", 1).build());
-    stage.world.runForMs(1_000);
-    stage.submit(
-        1,
-        PipelineStage.failing("fit")
-            .after(List.of("j"))
-            .inputFrom(List.of(JobInput.of("j")))
-            .hold(true)
-            .build());
-
-    assertThatThrownBy(() -> stage.submit(1, sleep("j", 1).after(List.of("fit")).build()))
-        .hasMessageContaining("cycle");
   }
 
   private void keepResultsFor(String time) {

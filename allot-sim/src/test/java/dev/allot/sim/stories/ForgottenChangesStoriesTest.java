@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.TaskRequest;
-import dev.allot.env.Release;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Disk;
 import dev.allot.testkit.Machine;
@@ -134,24 +133,6 @@ class ForgottenChangesStoriesTest {
     }
 
     assertThat(leaps).isSorted().doesNotHaveDuplicates();
-  }
-
-  @Test
-  void norFromAShardThatIsForcedBeforeTheUpgradeIsFinished() {
-    Stage stage =
-        new Stage(
-            1,
-            Map.of("a", lane(1)),
-            host -> host.install(() -> new Release("earlier", 6, 6)),
-            peers(3, 1));
-    runATaskAndGoBack(stage, _ -> {});
-    Disasters.tearAllLogs(stage);
-    Disasters.force(stage, 0);
-    stage.world.runForMs(10_000);
-    stage.world.machines().forEach(Machine::crash);
-    start(stage, stage.pool.hosts());
-
-    assertThat(runsOnANewWorker(stage)).isEmpty();
   }
 
   private static void refound(SimulatedHost host) {

@@ -131,19 +131,6 @@ class HandlerStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aJobThatFailsInOneOfItsLanesHasFailed() {
-    stage.submit(List.of(sleep("main", 2_000).build(), failing("main").lane("b").build()));
-    String alert = one(sleep("alert", 10).afterFailure(MAIN));
-    stage.world.runForMs(4_000);
-
-    assertThat(stage.task(alert).state()).isEqualTo(Task.State.SUCCEEDED);
-    assertThat(runsOf(stage, "alert").getFirst().fromMs())
-        .isGreaterThanOrEqualTo(
-            runsOf(stage, "main").stream().mapToLong(Stage.Run::toMs).max().orElseThrow());
-  }
-
-  @Test
   void aMendedJobEndsWithItsRerun() {
     stage.submit(1, sleep("main", 5_000).build());
     cancel(stage, "main");

@@ -6,16 +6,9 @@ import dev.allot.api.Job;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobQuery;
 import dev.allot.api.Reply;
-import dev.allot.codec.Codec;
-import dev.allot.env.Release;
-import dev.allot.env.Room;
-import dev.allot.gateway.PoolApi;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
-import dev.allot.shard.record.JobIndex;
-import dev.allot.testkit.Machine;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -123,49 +116,6 @@ class JobListStoriesTest {
     } while (next != null);
 
     assertThat(listed).hasSize(40).doesNotHaveDuplicates();
-  }
-
-  @Test
-  @AtLevel6
-  void theJobsOfLevel6AreListedWhileTheirIndexIsBuiltAndAfterwards() {
-    send("a", "old", 2_000, 1);
-    send("b", "long", 5, 600_000);
-    assertThat(names(OPEN.withLimit(2))).hasSize(5);
-    assertThat(stage.jobPages(JobQuery.ALL.withLimit(500)))
-        .allMatch(page -> page.jobs().size() <= 500);
-
-    stage.pool.hosts().forEach(host -> host.install(() -> Release.OWN));
-    restartAll();
-    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.RESERVE));
-    stage.world.runForMs(3_000);
-    stage.call(PoolApi::finishUpgrade);
-    stage.world.runForMs(3_000);
-    assertThat(stage.jobPages().getFirst().next())
-        .as("by name, for lack of room")
-        .startsWith("old");
-    assertThat(names(JobQuery.ALL)).hasSize(2_005).doesNotHaveDuplicates();
-
-    List<Boolean> entered = new ArrayList<>();
-    stage.world.machines().forEach(machine -> machine.disk().setRoom(Room.AMPLE));
-    ScopedValue.where(Codec.WATCHER, value -> entered.add(value instanceof JobIndex.Entry))
-        .run(
-            () ->
-                assertThat(
-                        stage.world.runUntil(
-                            () -> Collections.frequency(entered, true) > 1_500, 10_000))
-                    .isTrue());
-    restartAll();
-
-    assertThat(stage.jobPages().getFirst().next()).startsWith("before~");
-    assertThat(names(JobQuery.ALL)).hasSize(2_005).doesNotHaveDuplicates();
-    assertThat(stage.jobPages(OPEN.withLimit(5))).hasSize(1);
-    assertThat(names(OPEN)).hasSize(5);
-  }
-
-  private void restartAll() {
-    stage.world.machines().forEach(Machine::crash);
-    stage.pool.hosts().forEach(stage.pool::start);
-    stage.world.runForMs(30_000);
   }
 
   private void send(String lane, String prefix, int jobs, long sleepMs) {

@@ -42,9 +42,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Draws submissions, extensions, seals, failures, cancels, partial reruns, expiry and reused names
- * over two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes.
- * From level 7 it also draws hosts, notices and changes of limits, which {@link DrawnOptions}
- * checks.
+ * over two lanes, and compares the pool with {@link JobModel} after each step. No fault strikes. It
+ * also draws hosts, notices and changes of limits, which {@link DrawnOptions} checks.
  */
 class JobModelTest {
   private static final List<String> NAMES = List.of("x", "y", "z");
@@ -80,18 +79,6 @@ class JobModelTest {
   @MethodSource("seeds")
   void thePoolAgreesWithTheModel(long seed) {
     play(seed);
-  }
-
-  @Tag("sweep")
-  @AtLevel6
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void aPoolWhoseJobsStillGrowAndSpanLanesAgreesWithTheModel(long seed) {
-    play(seed);
-  }
-
-  private boolean seals() {
-    return stage.view().level() >= 7;
   }
 
   private void play(long seed) {
@@ -154,7 +141,7 @@ class JobModelTest {
       tasks.add(drawTask(lane, name, wait));
       waits.add(wait);
     }
-    if (seals() && tasks.stream().map(TaskRequest::lane).distinct().count() > 1) {
+    if (tasks.stream().map(TaskRequest::lane).distinct().count() > 1) {
       assertThatThrownBy(() -> stage.submit(tasks)).hasMessageContaining("a job has one lane");
       return;
     }
@@ -167,7 +154,7 @@ class JobModelTest {
                 .filter(
                     job -> job.job().equals(name) && job.lane().equals(tasks.getFirst().lane())));
     List<Submission> answers = stage.call((api, reply) -> api.submit(tasks, reply));
-    if (seals() && answers.getFirst().error() != null) {
+    if (answers.getFirst().error() != null) {
       say("  refused: " + answers.getFirst().error());
       assertThat(answers)
           .allMatch(
@@ -180,9 +167,7 @@ class JobModelTest {
     assertThat(answers).allMatch(answer -> answer.error() == null);
     List<JobModel.Entry> sent =
         answers.stream().map(Submission::id).map(stage::task).map(model::saw).toList();
-    assertThat(sent)
-        .as("tasks of a sealed job")
-        .noneMatch(entry -> seals() && sealed.contains(entry.job()));
+    assertThat(sent).as("tasks of a sealed job").noneMatch(entry -> sealed.contains(entry.job()));
     sealed.addAll(awaited);
     options.accepted(tasks, answers);
     Streams.forEachPair(

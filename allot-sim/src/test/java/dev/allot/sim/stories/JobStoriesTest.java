@@ -11,7 +11,6 @@ import dev.allot.api.Job;
 import dev.allot.api.JobPage;
 import dev.allot.api.ResultPage;
 import dev.allot.api.Submission;
-import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Machine;
 import java.util.ArrayList;
@@ -133,14 +132,15 @@ class JobStoriesTest {
 
   @Test
   @Tag("sweep")
-  @AtLevel6
   void aPageCountsEachJobOnAllShardsAndInAllLanes() {
     Stage wide = new Stage(2, Map.of("a", lane(1), "b", lane(1)), peers(3, 64));
     for (int from = 0; from < 8_000; from += 125) {
-      wide.submit(
-          IntStream.range(4 * from, 4 * (from + 125))
-              .mapToObj(i -> Stage.inJob(i % 2 == 0 ? "a" : "b", "job" + i / 4).withKey("k" + i))
-              .toList());
+      for (String lane : List.of("a", "b")) {
+        wide.submit(
+            IntStream.range(2 * from, 2 * (from + 125))
+                .mapToObj(i -> Stage.inJob(lane, "job" + i / 2).withKey("k" + i))
+                .toList());
+      }
       wide.world.runForMs(from < 6_000 ? 1_000 : 200);
     }
     wide.world.runForMs(1_000);
@@ -150,22 +150,6 @@ class JobStoriesTest {
     assertThat(pages.stream().flatMap(page -> page.jobs().stream()))
         .hasSize(16_000)
         .allMatch(job -> job.succeeded() == 2 && job.state() == Job.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
-  void aRerunOnAnotherPageMendsItsJob() {
-    String first =
-        stage.submit(1, Stage.inJob("a", "job").toBuilder().sleepMs(1_000L).build()).getFirst();
-    stage.<Task>call((api, reply) -> api.cancel(first, reply));
-    stage.rerun("a", "job");
-    runJobs("job-", 0, 10_250);
-
-    List<JobPage> pages = stage.jobPages();
-    assertThat(pages.getFirst().jobs().getFirst().rerun()).isEqualTo("job.rerun-1");
-    assertThat(pages.getFirst().jobs().getFirst().state()).isEqualTo(Job.State.SUCCEEDED);
-    assertThat(pages.getFirst().jobs()).map(Job::job).doesNotContain("job.rerun-1");
-    assertThat(pages.getLast().jobs()).map(Job::job).contains("job.rerun-1");
   }
 
   @Test

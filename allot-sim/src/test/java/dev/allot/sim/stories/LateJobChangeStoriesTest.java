@@ -4,7 +4,6 @@ import static dev.allot.sim.stories.PipelineStage.cancel;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -16,7 +15,6 @@ import dev.allot.api.JobClose;
 import dev.allot.api.JobRerun;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
-import dev.allot.api.RerunProgress;
 import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -118,19 +116,6 @@ class LateJobChangeStoriesTest {
 
   @ParameterizedTest
   @ValueSource(classes = {Request.FindJobs.class, Request.CancelJob.class})
-  @AtLevel6
-  void aLateCancelSparesTasksThatWereSentSince(Class<?> step) {
-    stallAt(step, (api, reply) -> api.onlyIf(callerWaits()).cancelJob("a", "j", reply));
-
-    cancel(stage, "j");
-    stage.submit(20, sleep("j", 1_000).needs(List.of("absent")).build());
-    wake();
-
-    assertThat(job(stage, "j").waiting()).isEqualTo(20);
-  }
-
-  @ParameterizedTest
-  @ValueSource(classes = {Request.FindJobs.class, Request.CancelJob.class})
   void andAJobThatDidNotExistYet(Class<?> step) {
     stallAt(step, (api, reply) -> api.onlyIf(callerWaits()).cancelJob("a", "new", reply));
 
@@ -151,34 +136,6 @@ class LateJobChangeStoriesTest {
     wake();
 
     assertThat(job(stage, "j").openParts()).containsExactly("later");
-  }
-
-  @Test
-  @AtLevel6
-  void noCallThatWasGivenUpTouchesWhatCameLater() {
-    cancel(stage, "j");
-    String revision = revision();
-    stage.world.runForMs(3_000);
-    stage.send(
-        List.of(sleep("j", 1).hold(true).build()), new OpenPart("a", "j", "later", 5L, false));
-    Job before = job(stage, "j");
-
-    assertOvertaken((api, reply) -> api.cancelJob("a", "j", revision, reply));
-    assertOvertaken((api, reply) -> api.changeJob(RELEASE, revision, reply));
-    assertOvertaken((api, reply) -> api.closeJob(CLOSE, revision, reply));
-    assertOvertaken(
-        (api, reply) -> api.closeJob(new JobClose("a", "j", null, true), revision, reply));
-    assertThat(job(stage, "j")).isEqualTo(before);
-
-    cancel(stage, "j");
-    stage.close("a", "j", null);
-    JobRerun rerun = new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null);
-    Stage.assertFails(
-        () ->
-            stage.<RerunProgress>call(
-                (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply)),
-        ApiError.Code.OVERTAKEN);
-    assertThat(stage.jobs("j.rerun-1")).isEmpty();
   }
 
   @Test
@@ -204,12 +161,6 @@ class LateJobChangeStoriesTest {
     wake();
 
     assertThat(stage.states(later)).containsOnly(Task.State.WAITING);
-  }
-
-  @Test
-  @AtLevel6
-  void aCopyOfAConfirmedCancelHasNoMomentForLaterTasks() {
-    assertThat(statesOfTasksSentDuringACopy(null)).containsOnly(Task.State.WAITING);
   }
 
   @Test
@@ -312,18 +263,6 @@ class LateJobChangeStoriesTest {
     stage.<List<Job>>call(
         (api, reply) -> api.rerunJob(rerun, anew, Sender.ADMIN, reply.mapping(_ -> List.of())));
     assertThat(stage.jobs("link.rerun-1")).hasSize(1);
-  }
-
-  @Test
-  @AtLevel6
-  void aResendThatIsOvertakenDoesNotDenyItsFirstTry() {
-    String revision = revision();
-    BiConsumer<PoolApi, Reply<List<Job>>> cancel =
-        (api, reply) -> api.cancelJob("a", "j", revision, reply);
-    stage.call(cancel);
-    stage.submit(1, sleep("j", 1).build());
-
-    assertThatThrownBy(() -> stage.call(cancel)).hasMessageContaining("may have been carried out");
   }
 
   @Test

@@ -297,25 +297,6 @@ class LateOpeningStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void twoSendersWhoRetryIdenticalTasksEachKeepTheirGap() {
-    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, true, 1, null, 2L)));
-    TaskRequest task = sleep("j", 1).lane("narrow").build();
-    stage.send(List.of(task, task, task.withKey("auto-ann")));
-    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, true, 1, null, 3L)));
-    stage.send(List.of(task, task.withKey("auto-bob")));
-    stage.send(List.of(task.withKey("auto-ann-again-00000001")));
-    stage.send(List.of(task.withKey("auto-bob-again-00000001")));
-    assertThat(job(stage, "j").missing()).isEqualTo(2);
-
-    stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 9L)));
-    stage.send(List.of(task.withKey("auto-ann-again-00000002")));
-    assertThat(job(stage, "j").missing()).isEqualTo(1);
-    stage.send(List.of(task));
-    assertThat(job(stage, "j").missing()).isZero();
-  }
-
-  @Test
   void anIdenticalTaskDoesNotFillAnothersGap() {
     stage.forceLanes(Map.of("narrow", new Lanes.Node(1.0, null, null, 1, null, 1L)));
     TaskRequest task = sleep("j", 1).lane("narrow").build();

@@ -36,6 +36,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -148,12 +149,14 @@ class ListingStoriesTest {
   }
 
   @Test
-  @AtLevel6
   void aJobIsFoundAmongTheResultsOfManyLanes() {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
     IntStream.range(0, 200).forEach(lane -> lanes.put("l" + lane, lane(1)));
     Stage wide = new Stage(1, lanes, peers(3, 64));
-    List<String> ids = wide.submit(List.of(item("l0", "rare", 0, 1), item("l99", "rare", 0, 1)));
+    List<String> ids =
+        Stream.of("l0", "l99")
+            .map(lane -> wide.submit(List.of(item(lane, "rare", 0, 1))).getFirst())
+            .toList();
     wide.world.runForMs(5_000);
     lanes.keySet().forEach(lane -> wide.submit(20, Stage.inJob(lane, "common")));
     wide.world.runForMs(60_000);

@@ -82,10 +82,8 @@ class LostShardStoriesTest {
     assertThat(stage.jobs("weekly")).noneMatch(job -> job.succeeded() > 0 && job.unfinished() > 0);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @AtLevel6
-  void anExpiredFailureOnAShardThatWasAwayFailsNeitherTheNextUseNorItsFollower(boolean extended) {
+  @Test
+  void anExpiredFailureOnAShardThatWasAwayFailsNeitherTheNextUseNorItsFollower() {
     Lanes brief = new Lanes(Map.of("a", Stage.lane(1)), "60s", null);
     stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
     TaskRequest.Builder weekly = TaskRequest.builder("a").job("weekly");
@@ -101,14 +99,12 @@ class LostShardStoriesTest {
     stage.world.runForMs(15_000);
 
     String next = stage.submit(1, follower).getFirst();
-    if (extended) {
-      stage.submit(List.of(weekly.key(keyOn(away)).sleepMs(10L).build()));
-    }
+
     stage.world.runForMs(50_000);
 
     assertThat(stage.jobs("weekly"))
         .map(Job::state, Job::succeeded)
-        .containsExactly(tuple(Job.State.SUCCEEDED, extended ? 2L : 1L));
+        .containsExactly(tuple(Job.State.SUCCEEDED, 1L));
     assertThat(stage.task(next).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
@@ -135,61 +131,6 @@ class LostShardStoriesTest {
     stage.world.runForMs(120_000);
 
     assertThat(stage.jobs("weekly")).map(Job::failed, Job::running).containsExactly(tuple(1L, 1L));
-  }
-
-  @Test
-  @AtLevel6
-  void anExpiredJobOfTwoLanesStaysOutOfTheNextUseOfItsNameThoughItsShardIsAway() {
-    Lanes brief = new Lanes(Map.of("a", Stage.lane(1), "b", Stage.lane(1)), "10s", null);
-    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
-    TaskRequest.Builder weekly = TaskRequest.builder("a").job("weekly");
-    stage.submit(
-        List.of(
-            weekly.key(keyOn(shardToCutOff())).sleepMs(2_000L).build(),
-            Stage.inJob("b", "weekly").withKey("k")));
-    stage.submit(1, TaskRequest.builder("a").after(List.of("weekly")).sleepMs(1L).build());
-    stage.world.runForMs(60_000);
-    int other = (cutOffOneShard() + 2) % 4;
-
-    List<TaskRequest> again = List.of(weekly.key(keyOn(other)).sleepMs(600_000L).build());
-    stage.<List<Submission>>call((api, reply) -> api.submit(again, reply));
-    stage.world.network().heal();
-    stage.world.runForMs(30_000);
-
-    assertThat(stage.jobs("weekly")).noneMatch(job -> job.succeeded() > 0 && job.unfinished() > 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @AtLevel6
-  void itsFailureCountsOnlyIfItsOtherLaneHasLivedOn(boolean livesOn) {
-    Lanes brief = new Lanes(Map.of("a", Stage.lane(1), "b", Stage.lane(1)), "10s", null);
-    stage.<Lanes>call((api, reply) -> api.setLanes(brief, true, reply));
-    TaskRequest.Builder weekly = TaskRequest.builder("a").job("weekly");
-    TaskRequest report = TaskRequest.builder("a").after(List.of("weekly")).sleepMs(1L).build();
-    List<String> ids =
-        stage.submit(
-            List.of(
-                weekly.key(keyOn(shardToCutOff())).sleepMs(600_000L).build(),
-                Stage.inJob("b", "weekly").toBuilder().sleepMs(livesOn ? 600_000L : 1L).build()));
-    stage.submit(1, report);
-    stage.world.runForMs(1_000);
-    stage.<Task>call((api, reply) -> api.cancel(ids.getFirst(), reply));
-    stage.world.runForMs(60_000);
-    int other = (cutOffOneShard() + 2) % 4;
-
-    List<TaskRequest> again = List.of(weekly.key(keyOn(other)).sleepMs(60_000L).build());
-    stage.<List<Submission>>call((api, reply) -> api.submit(again, reply));
-    stage.world.network().heal();
-    stage.world.runForMs(30_000);
-    String follower = stage.submit(1, report).getFirst();
-    stage.world.runForMs(3_000);
-
-    assertThat(stage.<List<Job>>call((api, reply) -> api.jobs("a", "weekly", reply)))
-        .map(Job::cancelled)
-        .containsExactly(livesOn ? 1L : 0L);
-    assertThat(stage.task(follower).state())
-        .isEqualTo(livesOn ? Task.State.CANCELLED : Task.State.WAITING);
   }
 
   @ParameterizedTest

@@ -14,18 +14,15 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
-import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
-import dev.allot.codec.Codec;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.shard.model.JobRef;
-import dev.allot.shard.store.RowKeys;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.sim.stories.Disasters.Kind;
 import dev.allot.testkit.Machine;
@@ -33,11 +30,9 @@ import dev.allot.testkit.Observer;
 import dev.allot.view.ShardRestore;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard goes back in time, and workers and other shards remember what it has forgotten. */
 @Tag("sweep")
@@ -274,23 +268,6 @@ class LostWritesStoriesTest {
     assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  @AtLevel6
-  void aLostLaneOfAJobIsMissedForTheWholeRetention(Kind kind) {
-    String job = jobAt(lost);
-    int other = JobRef.named(leaf("b"), job).homeIn(leaf("b"));
-    Runnable goBack = Disasters.prepare(stage, kind, lost);
-    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "4m"), false, reply));
-    stage.submit(List.of(on(lost, failing(job).build()), on(other, Stage.inJob("b", job))));
-    stage.world.runForMs(125_000);
-
-    goBack.run();
-
-    assertThat(endOfFollower(job)).isEqualTo(Task.State.CANCELLED);
-    assertThat(stage.jobs(job)).map(Job::state).containsExactly(Job.State.UNKNOWN);
-  }
-
   @Test
   void aRefusedRefillDoesNotLetARestoredTaskRunTwice() {
     String job = jobAt(kept);
@@ -461,23 +438,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aTaskThatJoinedTheJobLaterDoesNotCountAgainstAWaitThatWasMet() {
-    String job = jobAt(kept);
-    String next = jobAt(kept);
-    insist(on(lost, sleep(job, 1_000).build()));
-    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
-    stage.world.runForMs(3_000);
-    insist(on(lost, failing(job).build()));
-    Disasters.prepare(stage, Kind.REFILL, lost).run();
-
-    hold(next, false);
-    stage.world.runForMs(10_000);
-
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
-  }
-
-  @Test
   void aWaitThatWasMetStaysMetIfTheJobIsLost() {
     Runnable goBack = Disasters.prepare(stage, Kind.EMPTY, lost);
     String next = jobAt(kept);
@@ -538,25 +498,6 @@ class LostWritesStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aFollowerOfAJobThatWasExtendedAfterItsEndWaitsAgainToo() {
-    String job = jobAt(kept);
-    String next = jobAt(kept);
-    String forgotten = insist(on(lost, sleep(job, 60_000).build()));
-    String id = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
-    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
-    stage.world.runForMs(65_000);
-    insist(on(kept, sleep(job, 10).build()));
-    goBack.run();
-
-    hold(next, false);
-    stage.world.runForMs(10_000);
-
-    assertThat(stage.states(List.of(forgotten, id)))
-        .containsExactly(Task.State.RUNNING, Task.State.WAITING);
-  }
-
-  @Test
   void soDoesALateFollowerOfSuchAJob() {
     String job = jobAt(kept);
     String next = jobAt(kept);
@@ -572,75 +513,6 @@ class LostWritesStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.WAITING);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"REFILL", "OLD_COPY"})
-  @AtLevel6
-  void jobsThatFollowedEachOtherEndThoughARecordForgotTheSecondWait(Kind kind) {
-    String job = jobAt(lost);
-    String next = jobAt(kept);
-    insist(on(kept, sleep(job, 10).build()));
-    Runnable goBack = Disasters.prepare(stage, kind, lost);
-    String second = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
-    String third = insist(on(kept, sleep(job, 10).after(List.of(next)).build()));
-
-    goBack.run();
-    hold(next, false);
-    stage.world.runForMs(60_000);
-
-    assertThat(stage.states(List.of(second, third))).containsOnly(Task.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
-  void soDoTheyIfTheFirstTaskRunsAgain() {
-    String job = jobAt(lost);
-    String next = jobAt(kept);
-    insist(on(lost, sleep(job, 20_000).build()));
-    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
-    stage.world.runForMs(25_000);
-    String second = insist(on(kept, sleep(next, 10).after(List.of(job)).hold(true).build()));
-    String third = insist(on(kept, sleep(job, 10).after(List.of(next)).build()));
-
-    goBack.run();
-    hold(next, false);
-    stage.world.runForMs(10_000);
-    assertThat(stage.task(second).state()).isEqualTo(Task.State.WAITING);
-    stage.world.runForMs(60_000);
-
-    assertThat(stage.states(List.of(second, third))).containsOnly(Task.State.SUCCEEDED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "on a shard that went back, a later task cannot be told from a forgotten one",
-      withExceptions = AssertionError.class)
-  @AtLevel6
-  void soDoTheyIfTwoShardsGoBackToDifferentMoments() {
-    String job = jobAt(kept);
-    String next = jobAt(kept);
-    int other =
-        leaf("a").shards().stream()
-            .filter(shard -> shard != lost && shard != kept)
-            .findFirst()
-            .orElseThrow();
-    insist(on(kept, sleep(job, 2_000).build()));
-    String second = insist(on(lost, sleep(next, 10_000).after(List.of(job)).build()));
-    Runnable goFarBack = Disasters.prepare(stage, Kind.REFILL, lost);
-    stage.world.runForMs(15_000);
-    String third = insist(on(other, sleep(job, 10).after(List.of(next)).hold(true).build()));
-    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, other);
-    hold(job, false);
-    stage.world.runForMs(5_000);
-    hold(next, true);
-
-    goFarBack.run();
-    goBack.run();
-    hold(next, false);
-    stage.world.runForMs(60_000);
-
-    assertThat(stage.states(List.of(second, third))).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test
@@ -661,31 +533,6 @@ class LostWritesStoriesTest {
     withSlowChecks(goBack);
 
     assertThat(endOfFollower(job)).isEqualTo(Task.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
-  void theRepeatOfAForgottenFailureDoesNotCompleteAPartialRerun() {
-    String job = jobAt(kept);
-    TaskRequest task = sleep(job, 30_000).build();
-    List<String> ids = stage.submit(Stream.generate(() -> on(lost, task)).limit(12).toList());
-    Runnable goBack = Disasters.prepare(stage, Kind.REFILL, lost);
-    cancel(
-        ids.stream()
-            .filter(id -> leaf("a").shardOf(job + ".rerun-1:" + id) != lost)
-            .findFirst()
-            .orElseThrow());
-    stage.world.runForMs(35_000);
-    stage.rerun("a", job);
-    goBack.run();
-    cancel(ids.getLast());
-    insist(on(kept, failing(job).build()));
-    stage.world.runForMs(45_000);
-
-    stage.rerun(new JobRerun("a", job, Set.of(Task.State.CANCELLED), null, null, null));
-    stage.world.runForMs(35_000);
-
-    assertThat(job(stage, job).state()).isEqualTo(Job.State.FAILED);
   }
 
   @ParameterizedTest
@@ -724,17 +571,14 @@ class LostWritesStoriesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"REFILL", "OLD_COPY"})
-  @AtLevel6
   void aJobsCancelThatOnlyTheTasksShardForgotStands(Kind kind) {
     String job = jobAt(kept);
-    String resumed = jobAt(kept);
+    String other = jobAt(kept);
     String id = insist(on(lost, sleep(job, 3_600_000).build()));
-    insist(on(lost, sleep(resumed, 3_600_000).build()));
-    PipelineStage.cancel(stage, resumed);
-    String later = insist(on(lost, sleep(resumed, 3_600_000).build()));
+    String later = insist(on(lost, sleep(other, 3_600_000).build()));
     Runnable goBack = Disasters.prepare(stage, kind, lost);
     PipelineStage.cancel(stage, job);
-    hold(resumed, false);
+    hold(other, false);
     goBack.run();
     stage.world.runForMs(20_000);
 
@@ -773,45 +617,6 @@ class LostWritesStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(tokens).hasSize(2).isSorted().doesNotHaveDuplicates();
-  }
-
-  @Test
-  @AtLevel6
-  void aWholeJobIsNotUnknownAfterARecovery() {
-    String job = jobAt(kept);
-    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "90s"), false, reply));
-    stage.submit(List.of(on(kept, sleep(job, 120_000).build()), Stage.inJob("b", job)));
-    stage.world.runForMs(120_000);
-    insist(on(kept, sleep(job, 10).build()));
-    Disasters.prepare(stage, Kind.EMPTY, lost).run();
-    stage.world.runForMs(10_000);
-
-    assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
-  void aRecoveryUnderTheReleaseBeforeIsNotHeldAgainstLaterJobs() {
-    Disasters.prepare(stage, Kind.EMPTY, lost).run();
-    stage.world.runForMs(10_000);
-    String job = jobAt(kept);
-    stage.<Lanes>call((api, reply) -> api.setLanes(new Lanes(LANES, "90s"), false, reply));
-    stage.submit(List.of(on(kept, sleep(job, 120_000).build()), Stage.inJob("b", job)));
-    stage.world.runForMs(120_000);
-    insist(on(kept, sleep(job, 10).build()));
-
-    stage.world.machines().forEach(Machine::crash);
-    byte[] noMark = Codec.PLAIN.encode(new Object[] {0, List.of(), List.of()});
-    String markKey = "...." + HexFormat.of().formatHex(RowKeys.restoreChecks());
-    for (Machine machine : stage.world.machines()) {
-      DiskImage disk = DiskImage.of(machine);
-      disk.rows().replaceAll((key, row) -> key.matches(markKey) ? noMark : row);
-      disk.writeTo(machine, stage.world);
-    }
-    stage.pool.hosts().forEach(stage.pool::start);
-    stage.world.runForMs(20_000);
-
-    assertThat(job(stage, job).state()).isEqualTo(Job.State.SUCCEEDED);
   }
 
   @Test

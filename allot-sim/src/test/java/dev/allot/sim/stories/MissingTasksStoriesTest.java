@@ -67,24 +67,6 @@ class MissingTasksStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @AtLevel6
-  void aRefusedTaskWhoseKeyWasMadeUpMayComeAgainUnderAnother(boolean keyless) {
-    List<TaskRequest> refused =
-        sendToAFullLane(
-            frames(1, 20).stream()
-                .map(task -> task.toBuilder().key(keyless ? null : "auto-" + task.key()).build())
-                .toList());
-    stage.submit(40, OTHER);
-    String follower = follow();
-    assertLacks(refused.size(), follower);
-
-    refused.forEach(task -> stage.submit(1, task));
-
-    assertSucceeds(follower);
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"yesterday", "frames"})
   void aDifferentTaskUnderItsKeyIsNotTheOneThatWasSent(String holder) {
     stage.submit(List.of(inJob("a", holder).withKey("f1")));
@@ -121,24 +103,19 @@ class MissingTasksStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"same keys", "new keys", "identical"})
-  @AtLevel6
+  @ValueSource(strings = {"different", "identical"})
   void aLargeGapIsFilledByAllItsTasksAndNoFewer(String kind) {
     List<TaskRequest> tasks =
         IntStream.range(0, 3_000)
             .mapToObj(
                 i ->
                     OTHER.toBuilder()
-                        .key((kind.equals("new keys") ? "auto-" : "f") + i)
+                        .key("f" + i)
                         .sleepMs(2L)
                         .stdin(kind.equals("identical") ? null : "frame " + i)
                         .build())
             .toList();
-    List<TaskRequest> refused =
-        new ArrayList<>(
-            sendToAFullLane(tasks).stream()
-                .map(task -> kind.equals("new keys") ? task.withKey("new-" + task.key()) : task)
-                .toList());
+    List<TaskRequest> refused = new ArrayList<>(sendToAFullLane(tasks));
     TaskRequest forgotten = refused.remove(1);
     stage.replicas(0).getFirst().machine().crash();
     stage.world.runForMs(45_000);
@@ -180,19 +157,6 @@ class MissingTasksStoriesTest {
     stage.submit(sendToAFullLane(frames(401, 600)));
     stage.world.runForMs(10_000);
     assertSucceeds(follow());
-  }
-
-  @Test
-  @AtLevel6
-  void identicalTasksAreCounted() {
-    List<TaskRequest> refused = sendToAFullLane(Collections.nCopies(20, inJob("a", "frames")));
-    stage.submit(40, OTHER);
-    stage.submit(refused.subList(1, refused.size()));
-    String follower = follow();
-
-    assertLacks(1, follower);
-    stage.submit(refused.subList(0, 1));
-    assertSucceeds(follower);
   }
 
   @Test
@@ -256,14 +220,12 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  @AtLevel6
   void aSenderThatHasLostATaskFailsItsJobAndLetsTheRestRun() {
     String running = stage.submit(1, OTHER.toBuilder().sleepMs(5_000L).build()).getFirst();
     String follower = follow();
 
     stage.<List<Job>>call(
         (api, reply) -> api.closeJob(new JobClose("a", "frames", null, true), reply));
-    stage.submit(1, OTHER);
     stage.world.runForMs(6_000);
 
     assertThat(stage.states(List.of(running, follower)))

@@ -1,6 +1,5 @@
 package dev.allot.sim.stories;
 
-import static dev.allot.sim.stories.PipelineStage.failing;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.runsOf;
 import static dev.allot.sim.stories.PipelineStage.sleep;
@@ -121,22 +120,6 @@ class MixedWaitsStoriesTest {
     rerunWithFollowers("first", 5_000);
 
     assertThat(job(stage, "deploy.rerun-1").held()).isEqualTo(1);
-  }
-
-  @Test
-  @AtLevel6
-  void aNameAndAnIdOfOneNameAreJudgedApart() {
-    stage.submit(1, sleep("first", 10).build());
-    stage.submit(1, failing("first").lane("b").build());
-    stage.submit(List.of(sleep("both", 10).build(), failing("both").lane("b").build()));
-    for (String job : List.of("first", "both")) {
-      String inB = String.valueOf(stage.jobs(job).getLast().id());
-      stage.submit(1, sleep("after " + job, 10).afterFailure(List.of(job, inB)).build());
-    }
-    stage.world.runForMs(3_000);
-
-    assertThat(job(stage, "after first").skipped()).isEqualTo(1);
-    assertThat(job(stage, "after both").succeeded()).isEqualTo(1);
   }
 
   @Test

@@ -155,14 +155,6 @@ class ReliefStoriesTest {
     assertThat(relieved()).hasSize(2);
   }
 
-  @Test
-  @AtLevel6
-  void nobodyIsRelievedWhileAnUpgradeIsUnfinished() {
-    sick.machine().setStalls(40, 60);
-
-    assertThat(work(20_000, () -> !relieved().isEmpty())).isEqualTo(20_000);
-  }
-
   private void slowDown(Machine machine, Cause cause, long ms) {
     switch (cause) {
       case STALLS, SILENCES -> machine.setStalls(ms, 60);

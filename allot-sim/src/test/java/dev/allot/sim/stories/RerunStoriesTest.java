@@ -18,8 +18,6 @@ import dev.allot.api.RerunProgress;
 import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
-import dev.allot.api.TaskPage;
-import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
@@ -28,9 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs that the pool runs again. */
 class RerunStoriesTest {
@@ -169,37 +164,10 @@ class RerunStoriesTest {
         .containsExactly(new FirstSender("ann", "ann", null));
   }
 
-  @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  @AtLevel6
-  void whatFollowsAJobUnderRerunWaitsForTasksThatAreAddedToIt(boolean before, boolean succeeds) {
-    cancelOneOf("cc", 5_000);
-    stage.rerun("a", "cc");
-    TaskRequest more = lasting("cc", 20_000);
-    String early = before ? stage.submit(1, more).getFirst() : null;
-    String link = follow("ld", "cc");
-    String report = follow("report", "cc.rerun-1");
-    String added = early != null ? early : stage.submit(1, more).getFirst();
-
-    stage.world.runForMs(15_000);
-    assertThat(stage.task(link).state()).isEqualTo(Task.State.WAITING);
-    if (!succeeds) {
-      stage.<Task>call((api, reply) -> api.cancel(added, reply));
-    }
-    stage.world.runForMs(15_000);
-
-    assertThat(stage.states(List.of(link, report)))
-        .containsExactly(
-            succeeds ? Task.State.SUCCEEDED : Task.State.CANCELLED, Task.State.SUCCEEDED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  @AtLevel6
-  void cancellingAJobCancelsItsRerun(int tasksAdded) {
+  @Test
+  void cancellingAJobCancelsItsRerun() {
     cancelOneOf("cc", 600_000);
     stage.rerun("a", "cc");
-    stage.submit(tasksAdded, lasting("cc", 600_000));
 
     assertThat(stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "cc", reply)))
         .map(Job::job, Job::state)
@@ -208,45 +176,14 @@ class RerunStoriesTest {
   }
 
   @Test
-  @AtLevel6
-  void aFailureAfterTheRerunIsNotForgottenWhileAFollowerWaits() {
-    keepResultsFor("10s");
-    stage.submit(1, lasting("long", 120_000));
-    cancelOneOf("cc", 3_000);
-    stage.rerun("a", "cc");
-    String added = stage.submit(1, lasting("cc", 600_000)).getFirst();
-    stage.submit(1, inJob("a", "ld").toBuilder().after(List.of("cc", "long")).build());
-
-    stage.<Task>call((api, reply) -> api.cancel(added, reply));
-    stage.world.runForMs(1_000);
-
-    assertThat(stage.jobs("ld")).map(Job::cancelled).containsExactly(1L);
-  }
-
-  @Test
-  @AtLevel6
-  void aMendedJobThatHasGrownStaysMendedOnceItsRerunHasExpired() {
-    cancelOneOf("cc", 10);
-    stage.rerun("a", "cc");
-    stage.submit(1, lasting("cc", 200_000));
-    keepResultsFor("60s");
-
-    stage.world.runForMs(210_000);
-
-    TaskPage left =
-        stage.call((api, reply) -> api.tasks(TaskQuery.ALL.ofJob("cc.rerun-1"), null, 1, reply));
-    assertThat(left.tasks()).isEmpty();
-    assertThat(stage.jobs("cc")).map(Job::state).containsExactly(Job.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
   void aCycleThroughAJobUnderRerunIsRefused() {
     cancelOneOf("cc", 5_000);
     stage.rerun("a", "cc");
     follow("ld", "cc");
 
-    Stage.assertFails(() -> follow("cc", "ld"), ApiError.Code.INVALID);
+    TaskRequest closing = inJob("a", "cc").toBuilder().after(List.of("ld")).build();
+    assertThat(stage.send(List.of(closing)).getFirst().status())
+        .isEqualTo(Submission.Status.REFUSED);
     TaskRequest added = inJob("a", "cc.rerun-1").toBuilder().after(List.of("ld")).build();
     ApiError refusal = requireNonNull(stage.send(List.of(added)).getFirst().error());
     assertThat(refusal.code()).isEqualTo(ApiError.Code.CONFLICT);
@@ -266,56 +203,6 @@ class RerunStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(stage.jobs(null)).hasSize(4).map(Job::state).containsOnly(Job.State.SUCCEEDED);
-  }
-
-  @Test
-  @AtLevel6
-  void aFollowerDoesNotStartOnceItsJobUnderRerunHasGainedALane() {
-    cancelOneOf("cc", 5_000);
-    stage.forceLanes(Map.of("a", lane(1), "b", lane(1)));
-    stage.rerun("a", "cc");
-    String link = follow("ld", "cc");
-
-    extendToLaneB("cc");
-
-    assertThat(Stage.resultOf(stage.task(link)).reason()).contains("has gained a lane");
-  }
-
-  @Test
-  @AtLevel6
-  void anotherJobsLanesDoNotHideAGainedLane() {
-    stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "c", lane(1)));
-    for (String lane : List.of("b", "c")) {
-      stage.submit(1, lasting("data", 5_000).toBuilder().lane(lane).build());
-    }
-    stage.submit(1, lasting("cc", 5_000));
-    TaskRequest both = inJob("a", "ld").toBuilder().after(List.of("cc", "data")).build();
-    String link = stage.submit(1, both).getFirst();
-
-    extendToLaneB("cc");
-
-    assertThat(Stage.resultOf(stage.task(link)).reason()).contains("has gained a lane");
-  }
-
-  @Test
-  @AtLevel6
-  void aFollowerOfARerunIsNotCancelledForTheFirstJob() {
-    cancelOneOf("cc", 3_000);
-    stage.rerun("a", "cc");
-    String added = stage.submit(1, lasting("cc", 600_000)).getFirst();
-    String link = follow("ld", "cc");
-    String report = follow("report", "cc.rerun-1");
-
-    stage.<Task>call((api, reply) -> api.cancel(added, reply));
-    stage.world.runForMs(15_000);
-
-    assertThat(stage.states(List.of(link, report)))
-        .containsExactly(Task.State.CANCELLED, Task.State.SUCCEEDED);
-  }
-
-  private void extendToLaneB(String job) {
-    stage.submit(List.of(inJob("a", job), lasting(job, 60_000).toBuilder().lane("b").build()));
-    stage.world.runForMs(15_000);
   }
 
   private String cancelOneOf(String job, long sleepMs) {

@@ -101,9 +101,8 @@ class ResendStoriesTest {
   }
 
   @Test
-  @AtLevel6
   void aResendDoesNotLetAnInvalidTaskInBesideIt() {
-    TaskRequest.Builder first = TaskRequest.builder("a").job("x").sleepMs(600_000L);
+    TaskRequest.Builder first = TaskRequest.builder("a").job("x").jobSize(2).sleepMs(600_000L);
     send("team", first.key("x:1").build());
     send("team", TaskRequest.builder("a").job("y").sleepMs(1L).after(List.of("x")).build());
     first.after(List.of("y"));

@@ -41,7 +41,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A pool that has gone back in time starts nothing until its operator has seen that. */
 class ResumeStoriesTest {
   private static final long START_MS = World.START_WALL_MICROS / 1000;
-  private static final Release EARLIER = new Release("earlier", 6, 6);
+  private static final Release EARLIER = new Release("earlier", 7, 7);
 
   @ParameterizedTest
   @EnumSource(Setback.Cause.class)
@@ -151,21 +151,7 @@ class ResumeStoriesTest {
   }
 
   @Test
-  void aPoolWhoseUpgradeIsUnfinishedGoesOnAtOnce() {
-    Stage stage = earlierPool();
-    Disasters.tearAllLogs(stage);
-    forceShard(stage, 0);
-    forceShard(stage, 1);
-
-    List<String> ids = stage.submit(10, sleep("a", 10));
-    stage.world.runForMs(2_000);
-
-    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
-  }
-
-  @Test
-  @ExpectedToFail("a peer of level 6 would ignore the pause")
-  void evenThatOneSaysWhatItForgot() {
+  void aPoolWhoseUpgradeIsUnfinishedSaysWhatItForgot() {
     Stage stage = earlierPool();
     Disasters.tearAllLogs(stage);
     forceShard(stage, 0);

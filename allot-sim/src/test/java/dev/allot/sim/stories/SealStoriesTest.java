@@ -29,7 +29,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job takes no new task once something depends on it, has one lane, and has gaps with keys. */
 class SealStoriesTest {
@@ -340,33 +339,6 @@ class SealStoriesTest {
     stage.submit(tasks.subList(0, 16));
 
     assertIsShutOut(tasks.getLast(), "name the other images by digest");
-  }
-
-  @Test
-  @AtLevel6
-  @ExpectedToFail("a peer of level 6 knows no seal")
-  void aFollowedJobIsSealedBeforeTheUpgradeIsFinished() {
-    stage.submit(List.of(FIRST));
-    stage.submit(List.of(FOLLOWER));
-
-    assertIsShutOut(LATER, "is sealed");
-  }
-
-  @Test
-  @AtLevel6
-  @ExpectedToFail("a peer of level 6 lets a cancelled job be resumed")
-  void soIsACancelledOne() {
-    stage.send(List.of(FIRST), OPEN);
-    cancel(stage, "j");
-
-    assertIsShutOut(LATER, "was cancelled");
-  }
-
-  @Test
-  @AtLevel6
-  @ExpectedToFail("a client of 0.8.0 resends under new keys, so gaps are filled by content")
-  void andNoIdenticalTaskFillsAnothersGap() {
-    assertThatOnlyItsRetryFillsAGap();
   }
 
   private void assertIsShutOut(TaskRequest task, String words) {

@@ -25,60 +25,6 @@ class SlowPeerStoriesTest {
   private static final Map<String, Lanes.Node> LANES = Map.of("batch", lane(1), "quick", lane(1));
 
   @Test
-  @AtLevel6
-  void itHoldsUpNoStartAfterFiveSecondsAndGetsShardsAgainOnceWell() {
-    Stage stage = new Stage(16, LANES, peers(8, 4));
-    SimulatedHost sick = stage.pool.host(3);
-    stage.submit(2_000, sleep("batch", 3_000));
-    stage.world.runForMs(5_000);
-
-    stage.world.network().setSlowSender(sick.machine(), 30, 0.1);
-    stage.world.runForMs(5_000);
-
-    assertThat(stage.pool.hosts())
-        .filteredOn(host -> requireNonNull(host.peer()).slow())
-        .containsExactly(sick);
-    for (int task = 0; task < 100; task++) {
-      long sentAtMs = stage.world.nowMs();
-      String id = stage.submit(1, sleep("quick", 50)).getFirst();
-      stage.world.runForMs(400);
-      Stage.Run run = stage.runs(each -> each.id().equals(id)).getFirst();
-      assertThat(run.fromMs() - sentAtMs).isLessThan(20);
-      assertThat(run.machine()).isNotEqualTo(sick.machine());
-      assertThat(stage.plainWorkers()).containsExactly(sick);
-    }
-    assertThat(stage.running()).hasSizeGreaterThan(7 * 4);
-    assertThat(stage.call(PoolApi::status).troubles())
-        .singleElement()
-        .matches(trouble -> trouble.host().equals(sick.machine().address().host()));
-
-    stage.world.network().setSlowSender(sick.machine(), 0, 0);
-    stage.world.runForMs(10_000);
-    assertThat(stage.plainWorkers()).isEmpty();
-    assertThat(stage.call(PoolApi::status).troubles()).isEmpty();
-  }
-
-  @Test
-  @AtLevel6
-  void twoOfFiveBothGiveUpTheirShards() {
-    Stage stage = new Stage(16, LANES, peers(5, 4));
-    List<SimulatedHost> sick = List.of(stage.pool.host(0), stage.pool.host(3));
-    stage.world.runForMs(10_000);
-
-    sick.forEach(host -> stage.world.network().setSlowSender(host.machine(), 30, 0));
-    stage.world.runForMs(10_000);
-
-    assertThat(stage.plainWorkers()).containsExactlyElementsOf(sick);
-  }
-
-  @Test
-  @AtLevel6
-  void peersThatDrainHandTheirCopiesToItRatherThanTakeThemAway() {
-    assertThat(drainAllButThreeOnce(view -> !view.shards().sidelined().isEmpty()))
-        .allMatch(ReplicaSet::whole);
-  }
-
-  @Test
   void peersThatDrainHandTheirCopiesToASlowPeerThatIsRelieved() {
     // A shard may be changing owners among the three just then, which takes a new term.
     assertThat(drainAllButThreeOnce(view -> view.members().stream().anyMatch(Member::resting)))

@@ -113,7 +113,7 @@ final class Stage implements Observer {
     for (Workload.Group group : groups) {
       for (int i = 0; i < group.peers(); i++) {
         SimulatedHost host = pool.add(group);
-        AtLevel6.Switch.applyTo(host);
+
         setUp.accept(host);
       }
     }

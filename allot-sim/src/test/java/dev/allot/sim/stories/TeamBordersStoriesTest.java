@@ -19,13 +19,9 @@ class TeamBordersStoriesTest {
   private final Stage stage = PipelineStage.open();
 
   @Test
-  @AtLevel6
   void aFollowerIsNotToldTheNameOfAnotherLane() {
     stage.forceLanes(Map.of("a", Stage.lane(1), "merger", Stage.lane(1)));
-    stage.submit(
-        List.of(
-            sleep("nightly", 1).build(),
-            sleep("nightly", 9_000).lane("merger").timeLimitMs(2_000L).build()));
+    stage.submit(1, sleep("nightly", 9_000).lane("merger").timeLimitMs(2_000L).build());
     String id = stage.submit(1, sleep("next", 1).after(List.of("nightly")).build()).getFirst();
     stage.world.runForMs(500);
     assertThat(PipelineStage.whyText(stage, id)).contains("nightly").doesNotContain("merger");
@@ -37,17 +33,15 @@ class TeamBordersStoriesTest {
   }
 
   @Test
-  @AtLevel6
   void aRequestWhoseWaitsExpandTooFarIsRefused() {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
     IntStream.range(0, 30).forEach(i -> lanes.put(i == 0 ? "a" : "l" + i, Stage.lane(1)));
     stage.forceLanes(lanes);
     List<String> jobs = IntStream.range(0, 10).mapToObj(i -> "j" + i).toList();
     for (String job : jobs) {
-      stage.submit(
-          lanes.keySet().stream()
-              .map(lane -> sleep(job, 1).lane(lane).hold(true).build())
-              .toList());
+      lanes.keySet().stream()
+          .filter(lane -> !lane.equals("a"))
+          .forEach(lane -> stage.submit(1, sleep(job, 1).lane(lane).hold(true).build()));
     }
     TaskRequest follower = sleep("sum", 1).after(jobs).build();
 

@@ -9,18 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.ExecRequest;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
-import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.Upgrade;
 import dev.allot.codec.Codec;
 import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
-import dev.allot.gateway.task.EntryCalls;
 import dev.allot.membership.local.FolderState;
 import dev.allot.membership.message.MembershipMessage;
 import dev.allot.membership.message.Petition;
@@ -30,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,8 +93,7 @@ class UpgradeStoriesTest {
     assertThat(finish().level()).isEqualTo(LEVEL);
 
     roll(hosts, SECOND);
-    assertThatThrownBy(() -> stage.call(worker, PoolApi::finishUpgrade))
-        .hasMessageContaining("ask a stable peer");
+
     assertThat(finish().level()).isEqualTo(LEVEL + 1);
     long revision = stage.<Long>call(PoolApi::revision);
     assertThat(finish().unfinished()).isNull();
@@ -106,27 +101,6 @@ class UpgradeStoriesTest {
     stage.world.runForMs(60_000);
     assertThat(hosts).allMatch(host -> host.machine().disk().stamp() == LEVEL + 1);
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
-  }
-
-  @Test
-  void noWorkerIsAskedForAnEntryOrForUseUntilTheFinish() {
-    var request = new ExecRequest(List.of("true"), null, null, null);
-    roll(hosts, SECOND);
-    String id = stage.submit(1, sleep("a", 600_000)).getFirst();
-    stage.world.runForMs(2_000);
-    Task task = stage.call((api, reply) -> api.task(id, 0, reply));
-    ThrowingCallable enter =
-        () ->
-            stage.<EntryCalls.Pass>call(
-                worker, (api, reply) -> api.enter(id, request, Sender.ADMIN, reply));
-
-    assertThat(task.state()).isEqualTo(Task.State.RUNNING);
-    assertThat(stage.<Task>call((api, reply) -> api.addUse(task, reply))).isEqualTo(task);
-    assertThatThrownBy(enter).hasMessageContaining("allot upgrade finish");
-    finish();
-    // The worker hears of the level, and from then on the client goes to a stable peer.
-    stage.world.runForMs(2_000);
-    assertThatThrownBy(enter).hasMessageContaining("is a sleep, and has no process");
   }
 
   @Test

@@ -58,8 +58,8 @@ enum PlantedBug {
       Promise.ONE_RESULT),
   START_AFTER_A_REFOUND(
       "membership/rules/GoingBack",
-      "poolConfig.level() >= 7 && (forced || !shards.isEmpty());",
-      "false;",
+      "revision = revision.with(next).withAudit(notes(poolConfig, next, others, id));",
+      "",
       Promise.PAUSE),
   NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
   PARK_NOTHING(

@@ -12,7 +12,6 @@ import dev.allot.cli.output.TaskTable;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.gateway.pool.PeerNames;
-import dev.allot.view.JoinTerms;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +59,7 @@ public final class DrainCommand extends Subcommand {
   private void drainNamed(String wanted) throws IOException {
     AllotClient pool = connection.open(host(), key.file);
     Peers.Peer peer = PeerNames.only(wanted, pool.peers());
-    if (peer.workerOnly() && pool.admin().upgrade().level() >= JoinTerms.FROM_LEVEL) {
+    if (peer.workerOnly()) {
       List<Task> running = runningOn(pool, pool.status(), peer.id());
       pool.admin().drainWorker(peer.id(), within);
       report(peer.host() + " (" + peer.address() + ")", running);

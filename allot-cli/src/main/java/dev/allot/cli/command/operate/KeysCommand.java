@@ -13,7 +13,6 @@ import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import dev.allot.node.PoolKey;
-import dev.allot.view.JoinTerms;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,12 +41,10 @@ public final class KeysCommand extends Subcommand {
     AllotClient pool = connection.open(host(), key.file);
     List<Peers.Peer> peers =
         pool.peers().peers().stream().filter(peer -> peer.joinToken() == null).toList();
-    boolean gated =
-        peers.stream().anyMatch(Peers.Peer::workerOnly)
-            && pool.admin().upgrade().level() >= JoinTerms.FROM_LEVEL;
+
     Map<List<String>, List<Answer>> byKeys =
         peers.stream()
-            .gather(Gatherers.mapConcurrent(PEERS_AT_ONCE, peer -> ask(peer, gated)))
+            .gather(Gatherers.mapConcurrent(PEERS_AT_ONCE, this::ask))
             .collect(groupingBy(Answer::keys, LinkedHashMap::new, Collectors.toList()));
     print(byKeys);
     List<String> wanted =
@@ -63,10 +60,10 @@ public final class KeysCommand extends Subcommand {
     return OK;
   }
 
-  private Answer ask(Peers.Peer peer, boolean gated) {
+  private Answer ask(Peers.Peer peer) {
     try {
       AllotClient client = connection.openAt(peer, host(), key.file);
-      if (gated && peer.workerOnly()) {
+      if (peer.workerOnly()) {
         return new Answer(peer, client.admin().keysOfWorker(peer.id()));
       }
       ConnectionOptions.statusOf(peer, client);
