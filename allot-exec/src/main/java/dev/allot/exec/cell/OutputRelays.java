@@ -6,6 +6,7 @@ import dev.allot.exec.linux.Architecture;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Syscall;
+import dev.allot.exec.linux.WholeWrites;
 import dev.allot.spec.ProcessSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,10 +22,11 @@ public final class OutputRelays {
   private static final String FAILURE = "allot could not write all of its output to ";
   private static final int CLONE_PARENT = 0x8000;
   private static final int F_SETFL = 4;
+  private static final int F_SETPIPE_SZ = 1031;
   private static final int SEEK_CUR = 1;
   private static final int POLLIN = 1;
 
-  /** All that a pipe holds, and the longest write that stays whole beside other tasks' writes. */
+  /** The longest write that stays whole beside other tasks' writes. */
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** A pipe in packet mode cuts each write into pages, so a shorter packet ends one. */
@@ -90,7 +92,6 @@ public final class OutputRelays {
     list.mark(done);
   }
 
-  /** All signals are still blocked, so only a full disk or the like cuts a write short. */
   private void addCopy(int stream, String file) {
     CallList.Label ended = new CallList.Label();
     CallList.Label failed = new CallList.Label();
@@ -102,7 +103,8 @@ public final class OutputRelays {
       list.mark(more);
       CallList.Call read =
           list.call(Syscall.READ, 0, buffer, BUFFER_BYTES).ifLess(failed).ifEqual(ended);
-      transfer(Syscall.WRITE, list.words(stream), read, failed).ifEqual(more);
+      write(stream, read, failed);
+      list.zero().then(more);
     }
     list.mark(ended);
     // NFS may tell of a failed write only now.
@@ -128,13 +130,19 @@ public final class OutputRelays {
     int patience = list.call(Syscall.MEMFD_CREATE, list.text("")).ifLess(failed).result();
     int timeout = list.words(PATIENCE_SECONDS, 0);
     list.call(Syscall.WRITE, 0, timeout, 2 * Long.BYTES).argumentFrom(0, patience).ifLess(failed);
+    // A read drops the rest of a packet that it ends in. A splice drops nothing, and one into a
+    // pipe of a single page takes a single packet.
+    int single = list.words(0, 0);
+    list.call(Syscall.PIPE2, single).ifLess(failed);
+    list.call(Syscall.FCNTL, 0, F_SETPIPE_SZ, PAGE_BYTES).argumentFrom(0, single).ifLess(failed);
 
     list.mark(more);
     CallList.Call read =
-        list.call(Syscall.READ, 0, buffer, BUFFER_BYTES)
+        list.call(Syscall.SPLICE, 0, 0, 0, 0, BUFFER_BYTES)
+            .argumentFrom(2, single + Integer.BYTES)
             .comparedWith(list.words(PAGE_BYTES))
             .ifLess(last);
-    transfer(Syscall.WRITE, joined, read, failed);
+    join(single, joined, read, failed);
     list.call(Syscall.LSEEK, 0, 0, SEEK_CUR)
         .argumentFrom(0, joined)
         .comparedWith(list.words(BUFFER_BYTES))
@@ -147,12 +155,8 @@ public final class OutputRelays {
         .ifGreater(more);
 
     list.mark(last);
-    list.call(Syscall.LSEEK)
-        .argumentFrom(0, patience)
-        .argumentFrom(1, read.result())
-        .ifLess(failed)
-        .ifEqual(ended);
-    transfer(Syscall.WRITE, joined, read, failed);
+    list.zero().comparedWith(read.result()).ifEqual(ended).ifGreater(failed);
+    join(single, joined, read, failed);
     list.mark(whole);
     passOn(joined, stream, failed);
     list.call(Syscall.LSEEK).argumentFrom(0, joined).then(more);
@@ -160,20 +164,27 @@ public final class OutputRelays {
     passOn(joined, stream, failed);
   }
 
-  private void passOn(int joined, int stream, CallList.Label failed) {
-    CallList.Call size = list.call(Syscall.LSEEK, 0, 0, SEEK_CUR).argumentFrom(0, joined);
-    transfer(Syscall.PREAD64, joined, size, failed);
-    transfer(Syscall.WRITE, list.words(stream), size, failed);
+  private void join(int single, int joined, CallList.Call size, CallList.Label failed) {
+    list.call(Syscall.SPLICE, 0, 0, 0, 0, BUFFER_BYTES)
+        .argumentFrom(0, single)
+        .argumentFrom(2, joined)
+        .comparedWith(size.result())
+        .ifLess(failed);
   }
 
-  /** Moves as many bytes as {@code size} gave. The descriptor is given by its address. */
-  private CallList.Call transfer(
-      Syscall call, int descriptor, CallList.Call size, CallList.Label failed) {
-    return list.call(call, 0, buffer)
-        .argumentFrom(0, descriptor)
+  private void passOn(int joined, int stream, CallList.Label failed) {
+    CallList.Call size = list.call(Syscall.LSEEK, 0, 0, SEEK_CUR).argumentFrom(0, joined);
+    list.call(Syscall.PREAD64, 0, buffer)
+        .argumentFrom(0, joined)
         .argumentFrom(2, size.result())
         .comparedWith(size.result())
         .ifLess(failed);
+    write(stream, size, failed);
+  }
+
+  private void write(int stream, CallList.Call size, CallList.Label failed) {
+    int target = list.integers(stream, WholeWrites.POLLOUT);
+    var _ = WholeWrites.add(list, target, buffer, size.result(), failed);
   }
 
   /** As the cell knows them. */

@@ -64,7 +64,7 @@ public final class CallList {
   public final class Call {
     private final Syscall syscall;
     private final int[] arguments = new int[ARGUMENTS];
-    private final int result = output(Long.BYTES);
+    private int result = output(Long.BYTES);
     private int pivot = zero;
     private @Nullable Label less;
     private @Nullable Label equal;
@@ -114,6 +114,12 @@ public final class CallList {
     /** Takes an argument from what is at the address when the call is made. */
     public Call argumentFrom(int index, int address) {
       arguments[index] = address;
+      return this;
+    }
+
+    /** Puts its result at the address, where no {@link Reply} shows it. */
+    public Call resultTo(int address) {
+      result = address;
       return this;
     }
 
@@ -192,6 +198,11 @@ public final class CallList {
     Call call = new Call(syscall, arguments);
     calls.add(call);
     return call;
+  }
+
+  /** A call that only gives 0, so as to jump, or to compare a word with that. */
+  public Call zero() {
+    return call(Syscall.PPOLL, 0, 0, words(0, 0));
   }
 
   /** Puts the label on the next call. */

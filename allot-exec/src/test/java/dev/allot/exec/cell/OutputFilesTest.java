@@ -194,6 +194,21 @@ class OutputFilesTest extends RunnerCase {
     marks.forEach(mark -> assertThat(shared.resolve(mark)).isEmptyFile());
   }
 
+  /** As the cat of coreutils 9.11 does. What it splices into a pipe is in no packet. */
+  @Test
+  void anEnlargedPipeThatMixesPacketsWithOtherBytesLosesNone() {
+    String program =
+        """
+        fcntl(STDOUT, 1031, 512 << 10);
+        open(my $plain, ">", "/dev/stdout");
+        for my $n (1 .. 100) { syswrite($plain, "a" x (60000 + 700 * $n)); syswrite(STDOUT, "b" x 7000) }
+        """;
+    task.append(true).command(List.of("perl", "-e", program));
+    assertEnded(run(1), 0, "");
+
+    assertThat(shared.resolve("out")).hasSize(100 * (60_000 + 7000) + 700 * 5050);
+  }
+
   @Test
   void anAttemptThatBeginsAfterALaterOneLeavesItsFilesAlone() {
     task.stderr("err");
