@@ -87,18 +87,21 @@ final class EntryStreams implements AutoCloseable {
     return outputs.get(stream);
   }
 
-  /** Takes what the command has room for. */
+  /** Takes what the command has room for, or all if it has closed its input. */
   void write(ByteBuffer bytes) {
     try {
       if (input != null) {
         input.writeSome(bytes);
-        if (bytes.position() > 0) {
-          byte last = bytes.get(bytes.position() - 1);
-          inLine = last != '\n' && last != '\r' && last != CTRL_D;
-        }
       }
     } catch (IOException _) {
       input = null;
+    }
+    if (input == null) {
+      bytes.position(bytes.limit());
+    }
+    if (bytes.position() > 0) {
+      byte last = bytes.get(bytes.position() - 1);
+      inLine = last != '\n' && last != '\r' && last != CTRL_D;
     }
   }
 

@@ -103,7 +103,11 @@ public final class Descriptor implements AutoCloseable {
   }
 
   public static Pair connection() throws IOException {
-    int type = Linux.SOCK_STREAM | Linux.O_CLOEXEC;
+    return connection(Linux.SOCK_STREAM);
+  }
+
+  public static Pair connection(int kind) throws IOException {
+    int type = kind | Linux.O_CLOEXEC;
     long ends = Libc.bufferAddress();
     return pair("socketpair", syscall(Syscall.SOCKETPAIR, Linux.AF_UNIX, type, 0, ends));
   }

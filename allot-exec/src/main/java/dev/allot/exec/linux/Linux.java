@@ -15,6 +15,7 @@ public final class Linux {
 
   public static final int AF_UNIX = 1;
   public static final int SOCK_STREAM = 1;
+  public static final int SOCK_SEQPACKET = 5;
   public static final int SHUT_WR = 1;
   public static final int SHUT_RDWR = 2;
 

@@ -20,6 +20,9 @@ public final class Proxy implements AutoCloseable {
   /** The address of 64 KiB that no list of a usual size reaches. */
   public static final int SPARE_MEMORY = ProxyImage.LIST_ENTRY - ProxyImage.LIST_ROOM;
 
+  /** A socket delivers a write of this size at once, and a freeze could part a longer one. */
+  private static final int PIECE_BYTES = 30 << 10;
+
   private static final int REPLY_LIMIT_SECONDS = 30;
   private static final int FILE_ACTIONS_BYTES = 256;
 
@@ -130,12 +133,41 @@ public final class Proxy implements AutoCloseable {
     if (!list.fits()) {
       throw new IOException("too many system calls for one list");
     }
-    ByteBuffer message = CallList.allocate(ProxyImage.HEADER_BYTES + list.size());
-    list.copyTo(message.putLong(list.start()).putLong(list.size()));
-    connection.write(message.flip());
+    ByteBuffer image = CallList.allocate(list.size());
+    list.copyTo(image);
+    if (list.size() <= PIECE_BYTES) {
+      store(list.start(), image.flip());
+    } else {
+      sendInPieces(list, image);
+    }
     if (descriptors.length > 0) {
       connection.pass(List.of(descriptors));
     }
+  }
+
+  /** The proxy goes to the entry after each piece, so the entry leads back until the last. */
+  private void sendInPieces(CallList list, ByteBuffer image) throws IOException {
+    CallList idle = new CallList();
+    idle.call(Syscall.GETPID);
+    ByteBuffer first = CallList.allocate(idle.size());
+    idle.copyTo(first);
+    store(idle.start(), first.flip());
+    int from = idle.start() - list.start();
+    int to = from + idle.size();
+    storeRange(list, image, 0, from);
+    storeRange(list, image, to, list.size());
+    storeRange(list, image, from, to);
+  }
+
+  private void storeRange(CallList list, ByteBuffer image, int from, int to) throws IOException {
+    for (int at = from; at < to; at += PIECE_BYTES) {
+      store(list.start() + at, image.slice(at, Math.min(PIECE_BYTES, to - at)));
+    }
+  }
+
+  private void store(int address, ByteBuffer bytes) throws IOException {
+    ByteBuffer message = CallList.allocate(ProxyImage.HEADER_BYTES + bytes.remaining());
+    connection.write(message.putLong(address).putLong(bytes.remaining()).put(bytes).flip());
   }
 
   /** Sends one byte to a list that reads it. */

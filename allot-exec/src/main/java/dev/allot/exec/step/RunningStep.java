@@ -9,6 +9,7 @@ import dev.allot.exec.entry.Entrance;
 import dev.allot.exec.entry.FarRank;
 import dev.allot.exec.entry.RankControl;
 import dev.allot.exec.linux.Descriptor;
+import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.slurm.submit.StepPlan;
 import java.io.IOException;
@@ -194,8 +195,8 @@ final class RunningStep {
       if ((ready & 2) != 0) {
         passOn(srun.nextSignal());
       }
-      if ((ready & 4) != 0 && !takeReports(copier)) {
-        throw new IOException("the process that writes the step's output was killed");
+      if ((ready & 4) != 0) {
+        var _ = takeReport(copier);
       }
       if ((ready & 8) != 0 && input != null) {
         shareInput(input.read());
@@ -261,15 +262,16 @@ final class RunningStep {
     }
   }
 
-  private void shareInput(@Nullable ByteBuffer read) {
-    byte[] bytes = new byte[read == null ? 0 : read.remaining()];
-    if (read == null) {
-      input = null;
-    } else if (!read.hasRemaining()) {
-      return;
-    } else {
-      read.get(bytes);
+  /** The ranks must not take a part of their input for all of it. */
+  private void shareInput(@Nullable ByteBuffer message) throws IOException {
+    if (message == null) {
+      throw new IOException("the process that reads the step's input was killed");
     }
+    if (Libc.check("cannot read the step's input", message.getLong()) == 0) {
+      input = null;
+    }
+    byte[] bytes = new byte[message.remaining()];
+    message.get(bytes);
     for (Rank rank : ranks) {
       if (rank.code == RUNNING) {
         rank.unread.addAndGet(bytes.length);
@@ -285,15 +287,19 @@ final class RunningStep {
     }
   }
 
-  /** Returns false if the copier has ended. */
-  private boolean takeReports(Descriptor copier) throws IOException {
-    ByteBuffer reports = copier.read();
-    if (reports == null) {
-      return false;
+  /** Returns whether it was the last, which follows the last frame. */
+  private boolean takeReport(Descriptor copier) throws IOException {
+    ByteBuffer report = copier.read();
+    if (report == null) {
+      throw new IOException("the process that writes the step's output was killed");
     }
-    output.onReports(reports);
+    int target = report.getInt(0);
+    if (target == SrunProcess.FINISHED) {
+      return true;
+    }
+    output.onFailedWrite(target, report.getLong(Long.BYTES));
     ranks.forEach(Rank::closeBrokenStreams);
-    return true;
+    return false;
   }
 
   /** With no rank left to take it, Ctrl-C gives up the rest. */
@@ -308,7 +314,7 @@ final class RunningStep {
       int ready =
           Descriptor.pollWriting(
               LONG_WAIT_NANOS, sending ? copier : null, copier, srun.connection());
-      if ((ready & 1) != 0 && !takeReports(copier)) {
+      if ((ready & 1) != 0 && takeReport(copier)) {
         return;
       }
       if ((ready & 2) != 0) {
@@ -419,7 +425,12 @@ final class RunningStep {
       if (!reason.isEmpty()) {
         output.say("srun: error: task " + number + ": " + reason);
       }
-      this.code = this.code == RUNNING ? code : this.code;
+      if (this.code == RUNNING) {
+        this.code = code;
+      } else if (this.code == 0 && code != 0) {
+        // It had exited, and then the way to it broke before the end of its output.
+        output.noteLoss();
+      }
       // Under the lock, so that the step cannot close the alarm in between.
       synchronized (alarm) {
         ended.countDown();

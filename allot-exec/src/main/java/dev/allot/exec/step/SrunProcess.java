@@ -2,6 +2,7 @@ package dev.allot.exec.step;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.base.Splitter;
 import dev.allot.exec.cell.OutputRelays;
 import dev.allot.exec.linux.CallList;
 import dev.allot.exec.linux.Descriptor;
@@ -9,7 +10,7 @@ import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Linux;
 import dev.allot.exec.linux.Proxy;
 import dev.allot.exec.linux.Syscall;
-import dev.allot.exec.linux.WriteFrames;
+import dev.allot.exec.linux.WholeWrites;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,8 +41,15 @@ final class SrunProcess {
   private static final int STATX_TYPE_AND_INODE = 0x101;
   private static final int POLLIN = 1;
   private static final int MSG_PEEK_NOW = 0x42;
-  private static final int MSG_WAITALL = 0x100;
-  private static final int COPY_BYTES = 64 << 10;
+
+  /** With its header, a message to or from a copier fits the peer's buffer, and the copier's. */
+  static final int COPY_BYTES = 60 << 10;
+
+  /** A frame begins with a {@code struct pollfd} that names the descriptor, and a length. */
+  static final int FRAME_HEADER_BYTES = 16;
+
+  /** In the place of a descriptor, this is the report that all frames were dealt with. */
+  static final int FINISHED = -1;
 
   /** Two that are equal are one file. */
   record FileId(long device, long inode, int type) {
@@ -87,10 +95,20 @@ final class SrunProcess {
   void print(int stream, String text) throws IOException {
     if (!text.isEmpty()) {
       CallList list = new CallList();
-      list.call(Syscall.WRITE, stream, list.text(text, ISO_8859_1), text.length());
+      addPrint(list, stream, text);
       list.end();
       var _ = run(list);
     }
+  }
+
+  private static void addPrint(CallList list, int stream, String text) {
+    CallList.Label done = new CallList.Label();
+    for (String piece : Splitter.fixedLength(COPY_BYTES).omitEmptyStrings().split(text)) {
+      int target = list.integers(stream, WholeWrites.POLLOUT);
+      int bytes = list.text(piece, ISO_8859_1);
+      var _ = WholeWrites.add(list, target, bytes, list.words(piece.length()), done);
+    }
+    list.mark(done);
   }
 
   /** Of a path, or with an empty one of a descriptor. Null if there is none. */
@@ -137,72 +155,81 @@ final class SrunProcess {
     return connection.take();
   }
 
-  /** Starts a child that copies the input to the result. */
+  /**
+   * Starts a child that copies the input to the result. Each message begins with a word: 1 before
+   * more bytes, 0 at the input's end, and otherwise an error's number negated.
+   */
   Descriptor copyInput() throws IOException {
     return startCopier(
-        (list, socket, ended) -> {
+        (list, socket) -> {
           CallList.Label more = new CallList.Label();
+          CallList.Label failed = new CallList.Label();
+          CallList.Label ended = new CallList.Label();
+          int parts = list.words(list.words(1), Long.BYTES, Proxy.SPARE_MEMORY, 0);
           list.mark(more);
           list.call(Syscall.PPOLL, list.integers(0, POLLIN), 1);
-          int count =
+          CallList.Call read =
               list.call(Syscall.READ, 0, Proxy.SPARE_MEMORY, COPY_BYTES)
-                  .ifLess(ended)
-                  .ifEqual(ended)
-                  .result();
-          list.call(Syscall.WRITE, 0, Proxy.SPARE_MEMORY)
-              .argumentFrom(0, socket)
-              .argumentFrom(2, count)
-              .ifGreater(more);
+                  .resultTo(parts + 3 * Long.BYTES)
+                  .ifLess(failed)
+                  .ifEqual(ended);
+          sendTwoParts(list, socket, parts).resultTo(read.result()).ifGreater(more);
+          list.mark(failed);
+          WholeWrites.ifWorthRepeating(list, read, more);
+          list.mark(ended);
+          list.call(Syscall.WRITE, 0, read.result(), Long.BYTES).argumentFrom(0, socket);
         });
   }
 
   /** Starts a child that writes the frames of a {@link StepOutput}, and reports its failures. */
   Descriptor copyOutput() throws IOException {
     return startCopier(
-        (list, socket, ended) -> {
+        (list, socket) -> {
           CallList.Label more = new CallList.Label();
           CallList.Label closing = new CallList.Label();
           CallList.Label failed = new CallList.Label();
-          int target = list.words(0, 0, 0);
-          int count = target + Long.BYTES;
+          CallList.Label ended = new CallList.Label();
+          CallList.Label lost = new CallList.Label();
+          int frame = Proxy.SPARE_MEMORY;
+          int count = frame + Long.BYTES;
           list.mark(more);
-          list.call(Syscall.RECVFROM, 0, target, WriteFrames.HEADER_BYTES, MSG_WAITALL)
+          list.call(Syscall.READ, 0, frame, FRAME_HEADER_BYTES + COPY_BYTES)
               .argumentFrom(0, socket)
-              .comparedWith(list.words(WriteFrames.HEADER_BYTES))
-              .ifLess(ended);
-          // This returns 0, and a frame with no bytes closes its stream.
-          list.call(Syscall.PPOLL, 0, 0, list.words(0, 0)).comparedWith(count).ifEqual(closing);
-          list.call(Syscall.RECVFROM, 0, Proxy.SPARE_MEMORY, 0, MSG_WAITALL)
-              .argumentFrom(0, socket)
-              .argumentFrom(2, count);
-          // The stream may be one that never waits.
-          list.call(Syscall.PPOLL, target, 1);
-          int written =
-              list.call(Syscall.WRITE, 0, Proxy.SPARE_MEMORY)
-                  .argumentFrom(0, target)
-                  .argumentFrom(2, count)
-                  .comparedWith(count)
-                  .ifEqual(more)
-                  .ifLess(failed)
-                  .result();
+              .ifLess(lost)
+              .ifEqual(ended);
+          // A frame with no bytes closes its stream.
+          list.zero().comparedWith(count).ifEqual(closing);
+          int result =
+              WholeWrites.add(list, frame, frame + FRAME_HEADER_BYTES, count, failed).result();
+          list.zero().then(more);
           list.mark(closing);
           // NFS may tell of a failed write only now.
-          list.call(Syscall.CLOSE).argumentFrom(0, target).ifEqual(more);
+          list.call(Syscall.CLOSE).argumentFrom(0, frame).resultTo(result).ifEqual(more);
           list.mark(failed);
-          list.call(Syscall.WRITE, 0, target, Long.BYTES).argumentFrom(0, socket);
-          list.call(Syscall.WRITE, 0, written, Long.BYTES).argumentFrom(0, socket).ifGreater(more);
+          sendTwoParts(list, socket, list.words(frame, Long.BYTES, result, Long.BYTES))
+              .ifLess(lost)
+              .ifGreater(more);
+          list.mark(ended);
+          list.call(Syscall.WRITE, 0, list.words(FINISHED), Long.BYTES).argumentFrom(0, socket);
+          list.mark(lost);
         });
+  }
+
+  /** As one message. Each part is an address and a length. */
+  private static CallList.Call sendTwoParts(CallList list, int socket, int parts) {
+    return list.call(Syscall.SENDMSG, 0, list.words(0, 0, parts, 2, 0, 0, 0))
+        .argumentFrom(0, socket);
   }
 
   private interface Copy {
     /** {@code socket} is the address of the descriptor. */
-    void addTo(CallList list, int socket, CallList.Label ended);
+    void addTo(CallList list, int socket);
   }
 
+  /** Its socket keeps each message whole, also across a freeze. */
   private Descriptor startCopier(Copy copy) throws IOException {
     CallList list = new CallList();
     CallList.Label child = new CallList.Label();
-    CallList.Label ended = new CallList.Label();
     int socket = list.receive(1);
     CallList.Call fork = list.call(Syscall.CLONE, Linux.SIGCHLD).require("fork").ifEqual(child);
     list.call(Syscall.CLOSE).argumentFrom(0, socket);
@@ -211,10 +238,9 @@ final class SrunProcess {
     list.call(Syscall.RT_SIGPROCMASK, SIG_BLOCK, list.words(-1), 0, Linux.SIGSET_BYTES);
     list.call(Syscall.PRCTL, Linux.PR_SET_PDEATHSIG, Linux.SIGKILL);
     list.call(Syscall.CLOSE, CallList.CONNECTION);
-    copy.addTo(list, socket, ended);
-    list.mark(ended);
+    copy.addTo(list, socket);
     list.call(Syscall.EXIT_GROUP, 0);
-    Descriptor.Pair ends = Descriptor.connection();
+    Descriptor.Pair ends = Descriptor.connection(Linux.SOCK_SEQPACKET);
     try (Descriptor far = ends.far()) {
       copiers.add(run(list, far).of(fork));
       return ends.near().neverWaiting();
@@ -275,9 +301,7 @@ final class SrunProcess {
       list.call(Syscall.KILL, pid, Linux.SIGKILL);
       list.call(Syscall.WAIT4, pid);
     }
-    if (!lastWords.isEmpty()) {
-      list.call(Syscall.WRITE, 2, list.text(lastWords, ISO_8859_1), lastWords.length());
-    }
+    addPrint(list, 2, lastWords);
     list.call(Syscall.EXIT_GROUP, code);
     proxy.send(list);
   }

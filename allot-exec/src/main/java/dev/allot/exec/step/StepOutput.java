@@ -5,14 +5,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.primitives.Bytes;
 import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.linux.Linux;
-import dev.allot.exec.linux.WriteFrames;
+import dev.allot.exec.linux.WholeWrites;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 
@@ -25,7 +27,6 @@ final class StepOutput {
 
   private final Queue<ByteBuffer> waiting = new ArrayDeque<>();
   private final Set<Integer> broken = new HashSet<>();
-  private final ByteBuffer reports = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
   private int waitingBytes;
   private boolean lostSome;
 
@@ -68,7 +69,7 @@ final class StepOutput {
 
     /** Unless it is to send {@code all}, it holds back the start of a last line. */
     private void passOn(byte[] bytes, boolean all) {
-      var frames = new WriteFrames(bytes.length);
+      List<ByteBuffer> frames = new ArrayList<>();
       int from = 0;
       while (from < bytes.length) {
         int limit = Math.min(bytes.length, from + WHOLE_BYTES);
@@ -82,9 +83,9 @@ final class StepOutput {
           break;
         } else if (to == from) {
           // Nothing can keep so long a line whole.
-          to = endOfLine(bytes, limit, Math.min(bytes.length, from + WriteFrames.MOST_BYTES));
+          to = endOfLine(bytes, limit, Math.min(bytes.length, from + SrunProcess.COPY_BYTES));
         }
-        frames.add(target, bytes, from, to - from);
+        frames.add(frame(target, bytes, from, to - from));
         from = to;
       }
       held = Arrays.copyOfRange(bytes, from, bytes.length);
@@ -106,17 +107,22 @@ final class StepOutput {
   }
 
   void close(int target) {
-    var frames = new WriteFrames(0);
-    frames.add(target, new byte[0], 0, 0);
-    enqueue(frames);
+    enqueue(List.of(frame(target, new byte[0], 0, 0)));
   }
 
-  private synchronized void enqueue(WriteFrames frames) {
-    ByteBuffer bytes = frames.finish();
-    if (bytes.hasRemaining()) {
-      waiting.add(bytes);
-      waitingBytes += bytes.remaining();
-    }
+  private static ByteBuffer frame(int target, byte[] bytes, int from, int length) {
+    return ByteBuffer.allocate(SrunProcess.FRAME_HEADER_BYTES + length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(target)
+        .putInt(WholeWrites.POLLOUT)
+        .putLong(length)
+        .put(bytes, from, length)
+        .flip();
+  }
+
+  private synchronized void enqueue(List<ByteBuffer> frames) {
+    waiting.addAll(frames);
+    frames.forEach(frame -> waitingBytes += frame.limit());
   }
 
   synchronized boolean hasRoom() {
@@ -129,27 +135,22 @@ final class StepOutput {
 
   /** Sends what the copier has room for. */
   synchronized void sendTo(Descriptor copier) throws IOException {
-    for (ByteBuffer next; (next = waiting.peek()) != null; ) {
-      int before = next.remaining();
+    for (ByteBuffer next; (next = waiting.peek()) != null; waiting.remove()) {
       copier.writeSome(next);
-      waitingBytes -= before - next.remaining();
-      if (!next.hasRemaining()) {
-        waiting.remove();
-      } else if (before == next.remaining()) {
+      if (next.hasRemaining()) {
         return;
       }
+      waitingBytes -= next.limit();
     }
   }
 
-  /** Takes the copier's reports, each a frame's descriptor and what its write returned. */
-  synchronized void onReports(ByteBuffer bytes) {
-    while (bytes.hasRemaining()) {
-      if (!reports.put(bytes.get()).hasRemaining()) {
-        // A reader that has had enough has lost nothing.
-        lostSome |= broken.add(reports.getInt(0)) && reports.getLong(8) != -Linux.EPIPE;
-        reports.clear();
-      }
-    }
+  synchronized void onFailedWrite(int target, long result) {
+    // A reader that has had enough has lost nothing.
+    lostSome |= broken.add(target) && result != -Linux.EPIPE;
+  }
+
+  synchronized void noteLoss() {
+    lostSome = true;
   }
 
   synchronized boolean isBroken(int target) {

@@ -192,9 +192,9 @@ class EntryTest {
       Visitor visitor = sh(begin(), "trap 'exit 9' INT; echo ready; sleep $1");
       visitor.command.write(new byte[1 << 20]);
       await(() -> sleepers(seconds).size() == 1);
+      assertThat(visitor.inputTaken).hasValue(0);
       visitor.command.signal(Linux.SIGINT);
       assertThat(visitor.end.join().code()).isEqualTo(9);
-      assertThat(visitor.inputTaken).hasValue(0);
     }
 
     @Test
