@@ -103,6 +103,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final RightOfWay rightOfWay = new RightOfWay(runs, this::answer);
   private final MachineEnd machineEnd = new MachineEnd();
+  private final AtomicLong vacatedMb = new AtomicLong();
   private final AtomicLong rehearsals = new AtomicLong();
   private final AtomicBoolean everUsed = new AtomicBoolean();
 
@@ -417,6 +418,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               outputs,
               ProcessRunner.this::answer,
               rightOfWay,
+              vacatedMb,
               files,
               images,
               farRanks,
@@ -464,7 +466,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     @Override
     public void discard() {
-      run.kill();
+      run.abandon();
     }
 
     /** A failure is the machine's if the health check fails after it, and the task runs again. */
@@ -486,7 +488,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     private void report(Exit exit, Consumer<Exit> onExit) {
       outputs.end(output, exit.code() == 0 && !exit.killed());
-      run.keepOutput(() -> outputs.offer(output, exit, files));
+      run.keepOutput(outputs, exit, files);
       answer(() -> onExit.accept(run.timed(exit)));
     }
   }
@@ -626,7 +628,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public long lostMemoryMb() {
     Launcher ready = launcher;
-    return ready == null ? 0 : Math.max(0, ready.cellMaker().leftovers().totalMb() - spareMb);
+    return ready == null
+        ? 0
+        : Math.max(0, ready.cellMaker().leftovers().totalMb() + vacatedMb.get() - spareMb);
   }
 
   @Override
@@ -761,7 +765,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       // The janitor does the rest, as after a crash.
       return;
     }
-    runs.forEach(CommandRun::kill);
+    runs.forEach(CommandRun::abandon);
     Launcher last = launcher;
     launcher = null;
     if (last != null) {

@@ -13,6 +13,7 @@ public interface RecoveredRun {
    *
    * @param claim as given to {@link Runner.Run#keep}
    * @param outcome null unless the run is over, and then nothing else is left of it
+   * @param ended whether no process is left, so that it needs no room
    * @param ranOnMicros from the saving of its progress until the freeze
    * @param stoodMicros from then until now
    */
@@ -21,6 +22,7 @@ public interface RecoveredRun {
       byte[] claim,
       byte @Nullable [] outcome,
       byte[] progress,
+      boolean ended,
       long ranOnMicros,
       long stoodMicros) {}
 

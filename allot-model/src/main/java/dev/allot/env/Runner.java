@@ -70,7 +70,7 @@ public interface Runner {
   /** The memory that this peer has for all tasks together. */
   long memoryMb();
 
-  /** The part of that which is taken for now, by files that ended tasks left in memory. */
+  /** The part of that which is taken for now, by files that ended tasks have in memory. */
   default long lostMemoryMb() {
     return 0;
   }
@@ -353,10 +353,31 @@ public interface Runner {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Output(long offset, byte[] bytes, boolean ended) {}
 
+  /** Where a run is. It only advances. See journal/run-phase-and-clock.md. */
+  enum Phase {
+    /** It is getting its cell, image and files, and nothing can enter it yet. */
+    PREPARING,
+    RUNNING,
+    /** It was told to end, and still has processes. */
+    STOPPING,
+    /** No process is left, entered ones included. Its files and output are being delivered. */
+    ENDED,
+    REPORTED
+  }
+
   /** A running command. No method blocks, and each may be called at any time after the start. */
   interface Run {
-    /** Ends every process, frozen or not. */
+    /** The worker, which stops it and hears of its exit, adds the other two phases. */
+    Phase phase();
+
+    /** Once it has ended, whether {@link #kill} or {@link #terminate} had reached it before. */
+    boolean signalled();
+
+    /** Ends every process, frozen or not. If it finds any, the run's files are not stored. */
     void kill();
+
+    /** Also gives up what a run that has ended has yet to deliver. */
+    void abandon();
 
     /**
      * Sends SIGTERM to every process, and the run then lasts until all have ended or are killed. A
@@ -446,7 +467,9 @@ public interface Runner {
       return false;
     }
 
-    /** Calls back if it gives up all that it holds well before its exit is told. */
+    /**
+     * Calls back if it has ended and must wait long to tell of its exit, so that it needs no room.
+     */
     default void whenVacated(Runnable onVacated) {}
 
     Launching launching();
@@ -467,16 +490,6 @@ public interface Runner {
      */
     default long frozenInAbsenceMicros() {
       return 0;
-    }
-
-    /** Whether its processes have ended, and its files or output wait for the file store. */
-    default boolean awaitsFileStore() {
-      return false;
-    }
-
-    /** Whether its processes have ended, so that only its files are left to store. */
-    default boolean storesFiles() {
-      return false;
     }
 
     /** After its exit, why some of its files were not stored, if so. */

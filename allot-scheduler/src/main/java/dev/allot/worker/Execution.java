@@ -6,6 +6,7 @@ import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.env.RecoveredRun;
 import dev.allot.env.Runner;
+import dev.allot.env.Runner.Phase;
 import dev.allot.task.Assignment;
 import dev.allot.task.Offer;
 import dev.allot.task.Outcome;
@@ -54,6 +55,9 @@ final class Execution implements Tenant {
   /** It has asked for its first allowance, and so may be lost in a crash. */
   boolean asked;
 
+  /** Its signals' tickets follow this. Each process that recovers it begins far beyond the last. */
+  long ticketBase;
+
   int signalTickets;
   final BitSet usedTickets = new BitSet(0);
 
@@ -72,6 +76,7 @@ final class Execution implements Tenant {
   private long atCeilingSinceMs = -1;
   private boolean paused;
   private boolean inTheWay;
+  private boolean evictionPassedOn;
   private long orphanedAtMs = -1;
   private @Nullable TaskRun run;
   private @Nullable Lease lease;
@@ -149,6 +154,7 @@ final class Execution implements Tenant {
             startedAtMicros / 1000,
             (_, _) -> {});
     execution.lease = lease;
+    execution.ticketBase = context.loop().wallMicros();
     execution.speed = progress.speed();
     execution.run =
         new TaskRun(
@@ -190,7 +196,7 @@ final class Execution implements Tenant {
 
   @Override
   public Map<String, Integer> devices() {
-    return paused && awaitsFileStore() ? Map.of() : shape.devices();
+    return shape.devices();
   }
 
   @Override
@@ -222,7 +228,7 @@ final class Execution implements Tenant {
   /** A task that has been told to end needs the CPU to save its work. */
   @Override
   public Standing standing() {
-    return ending()
+    return evictionPassedOn || (run != null && run.wasToldToEnd())
         ? new Standing(Standing.OWED_IN_FULL, standing.guaranteed(), standing.modest())
         : standing;
   }
@@ -297,10 +303,10 @@ final class Execution implements Tenant {
     if (run == null || !assignment.preemptible()) {
       return Preemption.FORBIDDEN;
     }
-    if (run.preempted()) {
+    if (run.preempted() || evictionPassedOn) {
       return Preemption.UNDER_WAY;
     }
-    return run.ending() || run.awaitsFileStore() ? Preemption.FORBIDDEN : Preemption.ALLOWED;
+    return ending() ? Preemption.FORBIDDEN : Preemption.ALLOWED;
   }
 
   @Override
@@ -332,8 +338,14 @@ final class Execution implements Tenant {
     return run != null;
   }
 
+  /** Whether it was told to end, or has ended. */
   boolean ending() {
-    return run != null && run.ending();
+    return run != null && run.phase().compareTo(Phase.STOPPING) >= 0;
+  }
+
+  /** For a gang's further member, which goes on until the first has stopped, or has finished. */
+  void passOnEviction() {
+    evictionPassedOn = true;
   }
 
   boolean atMostOnce() {
@@ -371,6 +383,7 @@ final class Execution implements Tenant {
     allowanceMs = 0;
     paused = true;
     run().setPaused(true);
+    run().setDisowned(true);
   }
 
   /** Negative unless it is an orphan. */
@@ -384,6 +397,7 @@ final class Execution implements Tenant {
 
   void adopt(long escrowMs, Lease heirs) {
     lease = heirs;
+    run().setDisowned(false);
     orphanedAtMs = -1;
     allowanceMs = escrowMs;
     mayHaveMissedNews = true;
@@ -415,11 +429,6 @@ final class Execution implements Tenant {
     if (timeLimit != null) {
       run.setTimeLimit(timeLimit.ms());
     }
-  }
-
-  @Override
-  public boolean awaitsFileStore() {
-    return run().awaitsFileStore();
   }
 
   /** Only the books: its {@link TaskRun} is paused at once, but goes on once it has a speed. */

@@ -17,6 +17,12 @@ public final class RunControls {
   private static final ApiError NOT_HERE =
       new ApiError(ApiError.Code.UNAVAILABLE, "the task is about to start, or has just ended");
 
+  /** Clients repeat an overtaken signal by themselves, so this must not be taken for one. */
+  private static final ApiError FATE_UNKNOWN =
+      new ApiError(
+          ApiError.Code.CONFLICT,
+          "revision: the task's peer has restarted since this call began, and cannot tell whether the signal was sent");
+
   private final ShardLinks links;
 
   RunControls(ShardLinks links) {
@@ -26,7 +32,7 @@ public final class RunControls {
   /** Numbers a signal that is about to be sent. No attempt takes 0. */
   public long ticketFor(String task, int attempt) {
     Execution execution = find(task, attempt);
-    return execution == null ? 0 : ++execution.signalTickets;
+    return execution == null ? 0 : execution.ticketBase + ++execution.signalTickets;
   }
 
   /**
@@ -40,14 +46,16 @@ public final class RunControls {
       return NOT_HERE;
     }
     if (ticket != null) {
-      if (ticket < 1 || ticket > execution.signalTickets) {
-        return TaskSignal.OVERTAKEN;
+      long number = ticket - execution.ticketBase;
+      if (number < 1 || number > execution.signalTickets) {
+        return ticket > 0 && execution.ticketBase > 0 ? FATE_UNKNOWN : TaskSignal.OVERTAKEN;
       }
-      if (ticket < execution.usedTickets.length()) {
-        return execution.usedTickets.get(ticket.intValue()) ? null : TaskSignal.OVERTAKEN;
+      if (number < execution.usedTickets.length()) {
+        return execution.usedTickets.get((int) number) ? null : TaskSignal.OVERTAKEN;
       }
-      execution.usedTickets.set(ticket.intValue());
+      execution.usedTickets.set((int) number);
     }
+
     execution.run().signal(signal);
     onSent.accept(execution.assignment.team().lane());
     return null;

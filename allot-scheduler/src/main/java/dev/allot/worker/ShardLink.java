@@ -126,7 +126,9 @@ final class ShardLink {
       Execution run = executions.get(claim);
       Unrecorded held = unrecorded.get(claim);
       if (run != null) {
-        wanted.add(new OwnerMessage.Orphan(run.assignment.task(), claim, run.usedMs(), false));
+        wanted.add(
+            new OwnerMessage.Orphan(
+                run.assignment.task(), claim, run.usedMs(), run.run().vacated()));
       } else if (held != null) {
         wanted.add(
             new OwnerMessage.Orphan(

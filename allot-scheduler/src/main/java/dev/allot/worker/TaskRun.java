@@ -11,6 +11,7 @@ import dev.allot.env.Loop;
 import dev.allot.env.RecoveredRun;
 import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
+import dev.allot.env.Runner.Phase;
 import dev.allot.env.Sealer;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Assignment;
@@ -84,6 +85,8 @@ final class TaskRun {
   private boolean paused;
   private boolean ended;
   private boolean vacated;
+  private Runnable onVacated = () -> {};
+  private boolean disowned;
 
   /** A sleep has no measured peak, so what it held at its end stands for that. */
   private long lastOfSleepMb;
@@ -98,6 +101,10 @@ final class TaskRun {
 
   /** Until then it may go on storing files, though its grace period is over. */
   private long storesUntilMicros = Long.MAX_VALUE;
+
+  // It is killed once it has had so much time of its own, or else at that moment.
+  private long killAtOwnMicros;
+  private long killAtMicros = Long.MAX_VALUE;
 
   /** That it was told to end, why, and when. */
   private record Stop(Cause cause, String reason, int exitCode, RunClock.Reading told) {}
@@ -201,6 +208,7 @@ final class TaskRun {
           prepared == null
               ? runner.start(launch.withSpeed(speedOfProcess()), this::end)
               : prepared.go(speedOfProcess(), this::end);
+      process.whenVacated(this::vacate);
     }
     if (ceilingMb < launch.memoryMb()) {
       setCeilingMb(ceilingMb);
@@ -230,7 +238,9 @@ final class TaskRun {
     ceilingMb = launch.memoryMb();
     askedToKeep = true;
     handle = found.handle();
+    vacated = found.saved().ended();
     process = found.resume(launch.withSpeed(speedOfProcess()), this::end);
+    process.whenVacated(this::vacate);
   }
 
   /** Has it outlive this process. Only the first call can answer with a handle. */
@@ -386,22 +396,34 @@ final class TaskRun {
     return Optional.ofNullable(plain ? process : null);
   }
 
-  void whenVacated(Runnable onVacated) {
-    if (process != null) {
-      process.whenVacated(
-          () -> {
-            vacated = true;
-            onVacated.run();
-          });
-    }
+  void whenVacated(Runnable listener) {
+    onVacated = listener;
+  }
+
+  private void vacate() {
+    vacated = true;
+    onVacated.run();
   }
 
   boolean vacated() {
     return vacated;
   }
 
-  boolean awaitsFileStore() {
-    return process != null && process.awaitsFileStore();
+  Phase phase() {
+    if (ended) {
+      return Phase.REPORTED;
+    }
+    Phase own = vacated ? Phase.ENDED : process == null ? Phase.RUNNING : process.phase();
+    return own == Phase.ENDED || stop == null ? own : Phase.STOPPING;
+  }
+
+  private boolean endedByItself() {
+    return phase() == Phase.ENDED && !requireNonNull(process).signalled();
+  }
+
+  /** While its claim is not its worker's, a later attempt may have its files. */
+  void setDisowned(boolean next) {
+    disowned = next;
   }
 
   Outcome withDetails(Outcome outcome, long arrivedAtMs) {
@@ -418,7 +440,7 @@ final class TaskRun {
             new Outcome.Prelude(heldMs, took.inLineMicros() / 1000, took.ownMicros() / 1000));
   }
 
-  boolean ending() {
+  boolean wasToldToEnd() {
     return stop != null;
   }
 
@@ -466,7 +488,10 @@ final class TaskRun {
   }
 
   private void stop(Cause cause, String reason, int exitCode, long withinMs) {
-    if (ended) {
+    // These causes are about its processes, and must not undo work that is done.
+    boolean onlyProcesses =
+        cause == Cause.TIME_LIMIT || cause == Cause.PREEMPTED || cause == Cause.DISBANDED;
+    if (ended || (onlyProcesses && endedByItself())) {
       return;
     }
     boolean first = stop == null;
@@ -477,51 +502,58 @@ final class TaskRun {
       stop = new Stop(cause, reason, exitCode, stop.told());
     }
     save();
-    if (process != null) {
+    if (process != null && !disowned) {
       process.explainStop(requireNonNull(stop).reason());
     }
-    if (cause != Cause.TIME_LIMIT) {
-      // After any other cause than these two, the attempt gives no result.
-      long leftMs = cause == Cause.CANCELLED ? graceMs + STORING_AFTER_CANCEL_MS : 0;
+    if (!onlyProcesses) {
+      long leftMs =
+          switch (cause) {
+            case CANCELLED -> graceMs + STORING_AFTER_CANCEL_MS;
+            case PEER_STOPPED -> graceMs;
+            default -> 0;
+          };
       storesUntilMicros = Math.min(storesUntilMicros, loop.nowMicros() + leftMs * 1000);
     }
     if (process == null) {
       if (!endSleepIfDue()) {
         end(Runner.Exit.of(exitCode, ""));
       }
-    } else if (graceMs == 0) {
-      process.kill();
-    } else if (first) {
+      return;
+    }
+    if (first && graceMs > 0) {
       process.terminate();
-      cancelTimer();
-      long lastMicros =
-          loop.nowMicros()
-              + Math.min(withinMs, WorkerMessage.Check.MOST_GRACE_STRETCH * graceMs) * 1000;
-      killAfterGrace(process, ownMicros(process) + graceMs * 1000, lastMicros);
-    } else if (withinMs < Long.MAX_VALUE) {
-      loop.afterMs(withinMs, process::kill);
     }
+    killAtOwnMicros = first ? ownMicros(process) + graceMs * 1000 : killAtOwnMicros;
+    long mostMs = Math.min(withinMs, WorkerMessage.Check.MOST_GRACE_STRETCH * graceMs);
+    killAtMicros = Math.min(killAtMicros, loop.nowMicros() + mostMs * 1000);
+    enforceStop(process);
   }
 
-  /** Kills it once it has had that much time of its own, or else at the last moment. */
-  private void killAfterGrace(Runner.Run run, long ownMicros, long lastMicros) {
-    long leftMicros = Math.min(ownMicros - ownMicros(run), lastMicros - loop.nowMicros());
-    if (leftMicros <= 0 && mayGoOnStoring(run)) {
-      leftMicros = STORING_STEP_MICROS;
+  /** Kills its processes after their grace period, and then gives up its files if it must. */
+  private void enforceStop(Runner.Run run) {
+    cancelTimer();
+    long leftMicros = Math.min(killAtOwnMicros - ownMicros(run), killAtMicros - loop.nowMicros());
+    boolean over = phase() == Phase.ENDED;
+    if (over && !mayGoOnStoring(run)) {
+      run.abandon();
+      return;
     }
-    if (leftMicros <= 0) {
+    if (!over && leftMicros <= 0) {
       run.kill();
-    } else {
-      long waitMicros = Math.max(leftMicros, LEAST_GRACE_STEP_MICROS);
-      timer = loop.afterMicros(waitMicros, () -> killAfterGrace(run, ownMicros, lastMicros));
     }
+    long waitMicros =
+        over || leftMicros <= 0
+            ? STORING_STEP_MICROS
+            : Math.max(leftMicros, LEAST_GRACE_STEP_MICROS);
+    timer = loop.afterMicros(waitMicros, () -> enforceStop(run));
   }
 
-  /** The grace period is for its processes. Only a run that nobody stopped waits for the store. */
+  /** Only a run that may give its result waits for the store, and only if nobody waits for it. */
   private boolean mayGoOnStoring(Runner.Run run) {
-    return run.storesFiles()
+    Cause cause = requireNonNull(stop).cause();
+    return (!run.signalled() || cause == Cause.TIME_LIMIT || cause == Cause.CANCELLED)
         && (storesUntilMicros == Long.MAX_VALUE
-            || (loop.nowMicros() < storesUntilMicros && !run.awaitsFileStore()));
+            || (loop.nowMicros() < storesUntilMicros && !vacated));
   }
 
   /** How long its command has really run, which leaves out a slow launch. */

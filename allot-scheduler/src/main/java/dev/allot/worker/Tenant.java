@@ -44,11 +44,6 @@ interface Tenant {
   /** Whether it was paused, and so uses none of its slots. */
   boolean paused();
 
-  /** Whether its command has ended, and only its files are left to be stored. */
-  default boolean awaitsFileStore() {
-    return false;
-  }
-
   double speed();
 
   /** How long it would have taken so far at full speed. */

@@ -49,6 +49,8 @@ public final class Worker {
   /** A decider that asks eight peers for room then seldom misses them all. */
   private static final int HEADROOM_ON_ONE_IN = 4;
 
+  private static final String OTHER_LANES = "other lanes";
+
   private final Context context;
 
   /** For runs, whose timers must outlive this incarnation. */
@@ -153,6 +155,9 @@ public final class Worker {
   public void leave(Orphans orphans) {
     links.executions().forEach(room::remove);
     links.leaveTo(orphans);
+    links.executions().stream()
+        .filter(Execution::started)
+        .forEach(left -> left.run().setDisowned(true));
     abandonTasks(0);
   }
 
@@ -274,15 +279,25 @@ public final class Worker {
     }
     LaneTree lanes = router.view().poolConfig().lanes();
     String lender =
-        bid != null && lanes.has(bid.lane())
-            ? "lane " + lanes.get(bid.lane()).path()
-            : "other lanes";
+        bid != null && lanes.has(bid.lane()) ? "lane " + lanes.get(bid.lane()).path() : OTHER_LANES;
     for (Victim named : order.victims()) {
       Execution execution = links.to(named.shard()).executions.get(named.claim());
       Victim now = execution == null ? null : execution.asVictim();
       if (execution != null && now != null && now.ageMs() - named.ageMs() < EVICTION_LAPSES_MS) {
-        stop(execution, Outcome.Cause.PREEMPTED, lender, Long.MAX_VALUE);
+        evict(execution, lender);
       }
+    }
+  }
+
+  /** Only a gang's first member knows whether its command has finished, so that one decides. */
+  private void evict(Execution execution, String lender) {
+    if (execution.assignment.idles()) {
+      execution.passOnEviction();
+      room.regraded(execution);
+      room.rebalance();
+      links.report(links.to(execution.shard), execution.progress());
+    } else {
+      stop(execution, Outcome.Cause.PREEMPTED, lender, Long.MAX_VALUE);
     }
   }
 
@@ -403,7 +418,7 @@ public final class Worker {
     held.giveBackOverdue();
     reservations.giveBackOverdue();
     List<Execution> all = links.executions();
-    if (keepsRuns()) {
+    if (runner.keepsRuns()) {
       all.forEach(this::keepIfDue);
     }
     runner.keepRunsFor(kept.patienceMs(router.view().poolConfig().lanes()));
@@ -481,11 +496,7 @@ public final class Worker {
     boolean spent = execution.pausable() && !execution.ending() && !execution.funded();
     // A peer that wakes from a pause may read a grant that has since been given up.
     boolean barred = execution.orphaned() || (execution.paused() && !lease.holds());
-    return frozen
-        || barred
-        || spent
-        || execution.atCeilingForMs() >= 0
-        || execution.run().awaitsFileStore();
+    return frozen || barred || spent || execution.atCeilingForMs() >= 0;
   }
 
   private void take(ShardLink link, Assignment assignment) {
@@ -600,7 +611,7 @@ public final class Worker {
     }
   }
 
-  /** Its processes have ended, so others may have its room while its outcome is in doubt. */
+  /** Its processes have ended, so others may have its room while it waits to give its outcome. */
   private void vacated(Execution execution) {
     if (room.has(execution)) {
       room.remove(execution);
@@ -621,7 +632,12 @@ public final class Worker {
       held.giveBack(execution::equals);
       reservations.giveBack(execution::equals);
     } else if (execution != null && check.disbandWithinMs() != null) {
-      stop(execution, Outcome.Cause.DISBANDED, "", check.disbandWithinMs());
+      // Only an eviction of a further member leaves the first all its grace period.
+      if (check.disbandWithinMs() == Long.MAX_VALUE) {
+        stop(execution, Outcome.Cause.PREEMPTED, OTHER_LANES, Long.MAX_VALUE);
+      } else {
+        stop(execution, Outcome.Cause.DISBANDED, "", check.disbandWithinMs());
+      }
     } else if (execution != null && !execution.orphaned()) {
       execution.follow(check.timeLimit());
       links.report(link, execution.progress());

@@ -42,6 +42,7 @@ class TaskRunTest {
   private final Map<String, Long> figures = new HashMap<>();
   private Consumer<Runner.Exit> onExit = _ -> {};
   private Runnable onMeasured = () -> {};
+  private Runner.Phase phase = Runner.Phase.RUNNING;
   private long leaseEndMicros = Long.MAX_VALUE;
 
   @Test
@@ -165,15 +166,16 @@ class TaskRunTest {
   void aRunThatEndedWithinItsGraceGoesOnStoringItsFiles() {
     TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).build(), 1);
     run.stop(Outcome.Cause.TIME_LIMIT, "", Long.MAX_VALUE);
-    figures.put("storesFiles", 1L);
+    phase = Runner.Phase.ENDED;
+    figures.put("signalled", 1L);
     loop.runForMs(600_000);
-    assertThat(calls).doesNotContain("kill");
+    assertThat(calls).doesNotContain("kill", "abandon");
 
     run.stop(Outcome.Cause.CANCELLED, "", Long.MAX_VALUE);
     loop.runForMs(30_000);
-    assertThat(calls).doesNotContain("kill");
+    assertThat(calls).doesNotContain("kill", "abandon");
     loop.runForMs(9_000);
-    assertThat(calls).contains("kill");
+    assertThat(calls).contains("abandon");
   }
 
   @Test
@@ -381,6 +383,9 @@ class TaskRunTest {
                 calls.add(method.getName());
                 if (method.getName().equals("measure")) {
                   onMeasured = (Runnable) given[0];
+                }
+                if (method.getName().equals("phase")) {
+                  return phase;
                 }
                 if (method.getReturnType() == boolean.class) {
                   return figures.containsKey(method.getName());

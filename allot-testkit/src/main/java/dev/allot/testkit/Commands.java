@@ -28,6 +28,9 @@ public final class Commands {
   /** Whether a command that collects files must wait for the store once it has ended. */
   public boolean storeHangs;
 
+  /** How long a sound store takes over what a command collects. */
+  public long storingMicros;
+
   /** Whether the peer knows that it cannot reach the file store. */
   public boolean storeAway;
 

@@ -227,7 +227,7 @@ final class SimulatedRunner implements Runner {
   /** Does what the janitor does when the process ends. */
   void freezeForGood() {
     vigilEndMicros = loop.nowMicros() + patienceMs * 1000;
-    handles.removeIf(handle -> handle.outcome == null && !handle.holds());
+    handles.removeIf(handle -> handle.outcome == null && !handle.isRecoverable());
     for (Handle handle : handles) {
       if (handle.own) {
         handle.run.advanceToNow();
@@ -276,7 +276,11 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public boolean holds() {
-      return progress != null && !run.ended && !run.storing && !run.inStep;
+      return isRecoverable() && !run.storing;
+    }
+
+    boolean isRecoverable() {
+      return progress != null && !run.ended && !run.inStep;
     }
 
     @Override
@@ -300,6 +304,7 @@ final class SimulatedRunner implements Runner {
           claim,
           outcome,
           requireNonNullElse(progress, new byte[0]),
+          run.storing,
           frozenAtMicros - savedAtMicros,
           loop.nowMicros() - frozenAtMicros);
     }
@@ -341,6 +346,7 @@ final class SimulatedRunner implements Runner {
     run.otherRanks = left.otherRanks;
     run.codeAtTerm = left.codeAtTerm;
     run.collects = left.collects;
+    run.storing = left.storing;
     return run;
   }
 
@@ -439,6 +445,7 @@ final class SimulatedRunner implements Runner {
     private boolean evicted;
     private boolean collects;
     private boolean storing;
+    private long storedAtMicros;
     private boolean inStep;
     private boolean sealed;
     private boolean launching;
@@ -485,21 +492,38 @@ final class SimulatedRunner implements Runner {
     }
 
     @Override
+    public Phase phase() {
+      return storing || ended ? Phase.ENDED : launching ? Phase.PREPARING : Phase.RUNNING;
+    }
+
+    @Override
+    public boolean signalled() {
+      return killed;
+    }
+
+    @Override
     public void kill() {
-      signal(KILLED_EXIT_CODE);
+      signal(KILLED_EXIT_CODE, false);
+    }
+
+    @Override
+    public void abandon() {
+      signal(KILLED_EXIT_CODE, true);
     }
 
     @Override
     public void terminate() {
-      if (!ignoresTerm) {
-        signal(codeAtTerm);
+      if (ignoresTerm) {
+        change(() -> killed |= remainingMicros > 0);
+      } else {
+        signal(codeAtTerm, false);
       }
     }
 
-    private void signal(int exitCode) {
+    private void signal(int exitCode, boolean evenStoring) {
       change(
           () -> {
-            if ((remainingMicros > 0 || storing) && code != KILLED_EXIT_CODE) {
+            if ((storing ? evenStoring : remainingMicros > 0) && code != KILLED_EXIT_CODE) {
               code = exitCode;
               killed = true;
               remainingMicros = SPAWN_MICROS;
@@ -571,16 +595,6 @@ final class SimulatedRunner implements Runner {
     @Override
     public @Nullable LongOutput longOutput(Stream stream) {
       return code == 1 && stream == Stream.STDERR ? COMPLAINT : null;
-    }
-
-    @Override
-    public boolean storesFiles() {
-      return storing;
-    }
-
-    @Override
-    public boolean awaitsFileStore() {
-      return storing;
     }
 
     @Override
@@ -656,7 +670,11 @@ final class SimulatedRunner implements Runner {
         // The lease has lapsed since its end was timed.
         return;
       }
-      storing = collects && commands.storeHangs && !killed;
+      storedAtMicros = storing ? storedAtMicros : loop.nowMicros() + commands.storingMicros;
+      storing = collects && !killed && (commands.storeHangs || loop.nowMicros() < storedAtMicros);
+      if (storing && commands.storeHangs) {
+        loop.afterMicros(0, onVacated);
+      }
       if (storing) {
         return;
       }

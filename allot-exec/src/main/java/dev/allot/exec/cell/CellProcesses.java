@@ -39,6 +39,7 @@ public final class CellProcesses {
   private final MemoryCount memory = new MemoryCount();
   private final Set<ProcessHandle> keepers = ConcurrentHashMap.newKeySet();
   private final AtomicLongArray broadcasts = new AtomicLongArray(Long.SIZE + 1);
+  private volatile boolean outlived;
   private volatile KillOrder killOrder = KillOrder.USUAL;
   private long turns;
   private int stirrings;
@@ -90,10 +91,15 @@ public final class CellProcesses {
   /** The task's own, and while it has any, those that have entered it. */
   public List<Long> list() {
     List<Long> own = below(first);
-    return own.isEmpty() || keepers.isEmpty()
+    return (own.isEmpty() && !outlived) || keepers.isEmpty()
         ? own
         : Stream.concat(own.stream(), keepers.stream().flatMap(keeper -> below(keeper).stream()))
             .toList();
+  }
+
+  /** From now on those that have entered it count by themselves. The cell serves no other task. */
+  public void countEnteredAlone() {
+    outlived = true;
   }
 
   static List<Long> below(ProcessHandle parent) {

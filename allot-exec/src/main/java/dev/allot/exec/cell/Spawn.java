@@ -406,17 +406,9 @@ public final class Spawn {
     first.send(list, stdin, stdout, stderr);
   }
 
-  /** Takes one reply. Returns false if the first process has ended instead. */
-  public boolean receive(Proxy first) throws IOException {
-    CallList.Reply reply = first.receive(list);
-    if (reply != null) {
-      take(reply);
-    }
-    return reply != null;
-  }
-
   /**
-   * The same, but one that tells of an end goes to {@code save} before it leaves the connection.
+   * Takes one reply, or returns false if the first process has ended instead. One that tells of an
+   * end goes to {@code save} before it leaves the connection.
    */
   public boolean receive(Proxy first, BiConsumer<byte[], Boolean> save) throws IOException {
     byte[] reply = first.peek(list);

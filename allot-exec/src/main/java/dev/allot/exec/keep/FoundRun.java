@@ -42,6 +42,7 @@ public final class FoundRun {
   private final KeptRun.@Nullable Ending ending;
   private final KeptRun.TimedProgress timed;
   private final List<byte[]> replies;
+  private final boolean ended;
   private @Nullable Cell cell;
   private volatile @Nullable ImageLease image;
 
@@ -56,14 +57,21 @@ public final class FoundRun {
     gauges = saved.require(Slot.GAUGES, KeptRun.Gauges.class);
     outcome = saved.get(Slot.OUTCOME);
     ending = saved.get(Slot.ENDING, KeptRun.Ending.class);
-    boolean barred = saved.get(Slot.BAR) != null || saved.get(Slot.BUSY) != null;
-    if (outcome == null && (saved.get(Slot.PROGRESS) == null || (ending == null && barred))) {
-      throw new IOException("it was being ended, or had a step running");
+    if (outcome == null && saved.get(Slot.PROGRESS) == null) {
+      throw new IOException("it had been told to end");
     }
+    if (outcome == null && ending == null && saved.get(Slot.BAR) != null) {
+      throw new IOException("it was being killed");
+    }
+    if (outcome == null && ending == null && saved.get(Slot.BUSY) != null) {
+      throw new IOException("it had a step running");
+    }
+
     if (!Objects.equals(earlier.socket().getParent(), Path.of(parts.cell().folder()).getParent())) {
       throw new IOException("the data folder has moved");
     }
     steps = outcome == null ? saved.get(Slot.STEPS, KeptRun.Steps.class) : null;
+    ended = ending != null || saved.get(Slot.LAST_REPLY) != null;
     replies =
         Stream.of(saved.get(Slot.MAIN_REPLY), saved.get(Slot.LAST_REPLY))
             .filter(Objects::nonNull)
@@ -181,6 +189,7 @@ public final class FoundRun {
         claim,
         outcome,
         timed.progress(),
+        ended,
         TimeUnit.NANOSECONDS.toMicros(timed.frozenAtNanos() - timed.savedAtNanos()),
         TimeUnit.NANOSECONDS.toMicros(Math.max(0, System.nanoTime() - timed.frozenAtNanos())));
   }

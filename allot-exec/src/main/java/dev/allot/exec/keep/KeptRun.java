@@ -45,6 +45,7 @@ public final class KeptRun implements RunHandle {
   private @Nullable CellMaker maker;
   private @Nullable Gauges gauges;
   private @Nullable Steps steps;
+  private byte[] mainReply = EMPTY;
   private int calls;
   private boolean sealed;
   private boolean hasProgress;
@@ -113,6 +114,7 @@ public final class KeptRun implements RunHandle {
     try {
       saved = barred ? null : new RunSlots(Descriptor.inMemory("allot-run"));
       put(Slot.CLAIM, claim);
+      put(Slot.MAIN_REPLY, mainReply);
       put(Slot.BUSY, calls > 0 ? SET : EMPTY);
       put(Slot.STEPS, steps == null ? EMPTY : Codec.PLAIN.encode(steps));
     } catch (IOException e) {
@@ -220,7 +222,8 @@ public final class KeptRun implements RunHandle {
   }
 
   /** A cell tells of each end once, so this comes before the reply leaves the connection. */
-  public void saveReply(byte[] reply, boolean last) {
+  public synchronized void saveReply(byte[] reply, boolean last) {
+    mainReply = last ? mainReply : reply;
     put(last ? Slot.LAST_REPLY : Slot.MAIN_REPLY, reply);
   }
 

@@ -178,7 +178,7 @@ public final class OutputStore implements AutoCloseable {
    * Returns where the long ones then are.
    */
   public Map<Output.Stream, LongOutput> offer(
-      RunOutput output, Runner.Exit exit, @Nullable FileSupply files) {
+      RunOutput output, Runner.Exit exit, @Nullable FileSupply files, Runnable beforeCopy) {
     if (output.launch().idles()) {
       // Its empty streams would replace the first member's, which have the same names.
       return Map.of();
@@ -201,6 +201,7 @@ public final class OutputStore implements AutoCloseable {
     if (ended.isEmpty()) {
       return Map.of();
     }
+    beforeCopy.run();
     List<EndedStream> stored = files == null ? List.of() : files.keepOutput(ended);
     Map<Output.Stream, LongOutput> places = new EnumMap<>(Output.Stream.class);
     for (EndedStream each : ended) {

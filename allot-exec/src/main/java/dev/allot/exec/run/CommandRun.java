@@ -58,8 +58,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private static final String NO_SPACE = "No space left on device";
 
   /** A copy of output that takes less is not worth suspending the task for. */
-  private static final long QUICK_COPY_NANOS = 500_000_000;
+  private static final long QUICK_COPY_MS = 500;
 
   private final Runner.Launch launch;
   private final RunOutput output;
@@ -89,11 +89,19 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private volatile @Nullable JobSteps jobSteps;
   private volatile boolean evicted;
   private volatile boolean interrupted;
-  private volatile boolean storing;
+
   private volatile @Nullable String uncollected;
   private volatile @Nullable String stopReason;
   private volatile Map<Output.Stream, LongOutput> longOutput = Map.of();
-  private volatile @Nullable Long copyingSinceNanos;
+
+  /** What its files take of the memory once its processes have ended, if it may have to wait. */
+  private volatile long filesMb;
+
+  private final AtomicLong vacatedMb;
+
+  /** Its part of that. Guarded by this. */
+  private long countedMb;
+
   private boolean stoppedWhileStoring;
   private volatile boolean crowdedOut;
   private long leftoverBytes;
@@ -102,12 +110,16 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private @Nullable ImageLease lease;
   private @Nullable UnpackedImage image;
 
+  /**
+   * @param vacatedMb sums the memory of files whose runs have given up their room
+   */
   public CommandRun(
       Runner.Launch launch,
       LeaseTimer leaseTimer,
       OutputStore outputs,
       Executor loop,
       RightOfWay rightOfWay,
+      AtomicLong vacatedMb,
       @Nullable FileSupply files,
       @Nullable PeerImages images,
       FarRank.@Nullable Starter starter,
@@ -115,6 +127,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       @Nullable FoundRun found) {
     farRanks = new FarRanks(launch.crew(), starter);
     this.kept = kept;
+    this.vacatedMb = vacatedMb;
     this.found = found;
     times = new RunTimes(leaseTimer);
     entrance = new Entrance(launch.slots());
@@ -141,6 +154,9 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       times.resume(found.parts(), found.gauges());
       entrance.addCpu(found.gauges().enteredCpuMs() * 1000);
       freeze();
+      if (found.saved().ended()) {
+        vacate();
+      }
     }
   }
 
@@ -157,7 +173,23 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   }
 
   @Override
+  public Runner.Phase phase() {
+    return desired.phase();
+  }
+
+  @Override
+  public boolean signalled() {
+    return desired.signalled();
+  }
+
+  @Override
   public void kill() {
+    entrance.shut();
+    desired.killProcesses();
+  }
+
+  @Override
+  public void abandon() {
     entrance.shut();
     desired.kill();
   }
@@ -295,7 +327,9 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   /** Call it once nothing of the run is left. */
   public void executed() {
+    desired.end(stopWanted());
     times.endLaunch();
+    setFilesMb(0);
   }
 
   @Override
@@ -324,38 +358,28 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   }
 
   @Override
-  public boolean awaitsFileStore() {
-    Staging staged = staging;
-    Long since = copyingSinceNanos;
-    return (staged != null && staged.awaitsStore())
-        || (since != null && System.nanoTime() - since >= QUICK_COPY_NANOS);
-  }
-
-  @Override
   public @Nullable String collected() {
     Staging staged = staging;
     KeptRun.Ending ending = found == null ? null : found.ending();
     return ending != null ? ending.collected() : staged != null ? staged.collected() : null;
   }
 
-  /** Its slots are free while that takes long. */
-  public void keepOutput(Supplier<Map<Output.Stream, LongOutput>> copy) {
-    copyingSinceNanos = System.nanoTime();
-    try {
-      longOutput = copy.get();
-    } finally {
-      copyingSinceNanos = null;
-    }
+  /** It gives up its room if a copy to the file store takes long. */
+  public void keepOutput(OutputStore outputs, Runner.Exit exit, @Nullable FileSupply store) {
+    longOutput =
+        outputs.offer(
+            output,
+            exit,
+            store,
+            () ->
+                CompletableFuture.delayedExecutor(
+                        QUICK_COPY_MS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::vacate));
   }
 
   @Override
   public @Nullable LongOutput longOutput(Output.Stream stream) {
     return longOutput.get(stream);
-  }
-
-  @Override
-  public boolean storesFiles() {
-    return storing;
   }
 
   @Override
@@ -544,7 +568,8 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       return null;
     }
     times.beginStoring();
-    String failure = staged.collectFrom(cell.files());
+    String failure = staged.collectFrom(cell.files(), this::vacate);
+    times.endStoring();
     uncollected = staged.expectsFiles() || !stopWanted() ? failure : null;
     stoppedWhileStoring = failure != null && stopWanted() && desired.breach() == null;
     return failure == null ? null : new CannotRun(failure);
@@ -643,17 +668,16 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
         } else if (steps != null) {
           steps.open(tenant.user().account());
         }
+        desired.begin();
         begun.run(
             launch.process().stdinBytes(),
             output,
             launcher.background(),
-            () -> saveGauges(begun),
-            (stdout, stderr) -> hold(launcher, begun, spawn, stdout, stderr));
+            new Supervised(launcher, begun, spawn));
       } finally {
         entrance.close();
       }
-      Staging staged = staging;
-      storing = staged != null && staged.collects();
+
       // It may stop this task for its scratch space, so it comes first.
       boolean diskFull = begun.code() != 0 && launcher.scratch().isFull();
       // A limit too small even for the launch is the task's own.
@@ -825,11 +849,22 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   }
 
   /** Gives up its room, though its report is still to come. */
-  public void vacate() {
+  public synchronized void vacate() {
     if (!vacated.isDone()) {
       times.vacate();
+      countFiles(filesMb);
       vacated.complete(null);
     }
+  }
+
+  private synchronized void setFilesMb(long next) {
+    filesMb = next;
+    countFiles(vacated.isDone() ? next : 0);
+  }
+
+  private synchronized void countFiles(long nextMb) {
+    vacatedMb.addAndGet(nextMb - countedMb);
+    countedMb = nextMb;
   }
 
   /** Null if the task needs something that only its own launch can give, or must give it back. */
@@ -1008,6 +1043,50 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   private static long megabytes(long bytes) {
     return Math.ceilDiv(bytes, 1 << 20);
+  }
+
+  private final class Supervised implements Supervision.Owner {
+    private final Launcher launcher;
+    private final Supervision seen;
+    private final Spawn spawn;
+
+    Supervised(Launcher launcher, Supervision seen, Spawn spawn) {
+      this.launcher = launcher;
+      this.seen = seen;
+      this.spawn = spawn;
+    }
+
+    @Override
+    public void saveGauges() {
+      CommandRun.this.saveGauges(seen);
+    }
+
+    @Override
+    public void hold(OutputPipe stdout, OutputPipe stderr) {
+      CommandRun.this.hold(launcher, seen, spawn, stdout, stderr);
+    }
+
+    @Override
+    public boolean hasEnteredCommands() {
+      return entrance.inUse();
+    }
+
+    @Override
+    public void ended(boolean signalled) throws IOException {
+      // A launch that its cell refused may be tried anew.
+      if (spawn.peerFault() == null && seen.started()) {
+        desired.end(signalled);
+        clock.end();
+      }
+      if (staging != null || spawn.hasSpilled()) {
+        setFilesMb(seen.cell().processes().sample().memoryBytes() >> 20);
+      }
+    }
+
+    @Override
+    public void vacate() {
+      CommandRun.this.vacate();
+    }
   }
 
   private final class Scratch implements ScratchWatch.User {

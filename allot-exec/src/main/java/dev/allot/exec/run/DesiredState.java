@@ -1,6 +1,7 @@
 package dev.allot.exec.run;
 
 import dev.allot.api.TaskSignal;
+import dev.allot.env.Runner.Phase;
 import dev.allot.exec.linux.Descriptor;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -22,7 +23,13 @@ public final class DesiredState {
   private boolean held = true;
   private @Nullable Runnable atGo;
   private long ceilingBytes = LimitWatch.NO_CEILING;
+  private Phase phase = Phase.PREPARING;
+  private boolean signalled;
+
+  /** Only for its processes, so it lapses if it has found none. */
   private boolean kill;
+
+  private boolean abandon;
   private boolean terminate;
   private boolean freeze;
   private @Nullable String breach;
@@ -37,7 +44,7 @@ public final class DesiredState {
     speed = firstSpeed;
     knownSpeed = firstSpeed;
     held = false;
-    if (atGo != null && !kill) {
+    if (atGo != null && !killWanted()) {
       atGo.run();
     }
     notifyAll();
@@ -49,12 +56,12 @@ public final class DesiredState {
 
   /** Returns once the action has run at {@link #go}, or once the run is to be killed. */
   synchronized void awaitGo(Runnable action) throws InterruptedException {
-    if (!held && !kill) {
+    if (!held && !killWanted()) {
       action.run();
     }
     atGo = action;
     try {
-      while (held && !kill) {
+      while (held && !killWanted()) {
         wait();
       }
     } finally {
@@ -62,8 +69,36 @@ public final class DesiredState {
     }
   }
 
+  synchronized Phase phase() {
+    return phase;
+  }
+
+  synchronized boolean signalled() {
+    return signalled;
+  }
+
+  synchronized void begin() {
+    phase = phase == Phase.PREPARING ? Phase.RUNNING : phase;
+  }
+
+  /** No process is left. An order to end that has not {@code reached} any is void. */
+  synchronized void end(boolean reached) {
+    if (phase != Phase.ENDED) {
+      phase = Phase.ENDED;
+      signalled = reached;
+      kill &= reached;
+      terminate = false;
+    }
+  }
+
+  synchronized void killProcesses() {
+    kill |= phase != Phase.ENDED;
+    wake();
+  }
+
+  /** Also gives up what it has yet to deliver. */
   public synchronized void kill() {
-    kill = true;
+    abandon = true;
     wake();
   }
 
@@ -76,7 +111,7 @@ public final class DesiredState {
   }
 
   synchronized void setTerminate(boolean wanted) {
-    terminate = wanted;
+    terminate = wanted && phase != Phase.ENDED;
     wake();
   }
 
@@ -145,10 +180,10 @@ public final class DesiredState {
 
   /** Waits while the run is frozen. Returns false if it is not to begin at all. */
   synchronized boolean awaitStart() throws InterruptedException {
-    while (freeze && !kill && !terminate) {
+    while (freeze && !killWanted() && !terminate) {
       wait();
     }
-    return !kill && !terminate;
+    return !killWanted() && !terminate;
   }
 
   synchronized List<Runnable> takeAskers() {
@@ -168,7 +203,7 @@ public final class DesiredState {
   }
 
   synchronized boolean killWanted() {
-    return kill;
+    return kill || abandon;
   }
 
   synchronized boolean terminateWanted() {

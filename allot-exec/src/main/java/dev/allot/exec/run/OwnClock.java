@@ -15,6 +15,7 @@ final class OwnClock extends Ticker {
   private long lookedAtNanos;
   private long unslowedNanos;
   private boolean frozen;
+  private boolean ended;
 
   OwnClock(Ticker inTouch, LongSupplier keptFromCpuMs) {
     this.inTouch = inTouch;
@@ -32,7 +33,13 @@ final class OwnClock extends Ticker {
 
   synchronized void setFrozen(boolean next) {
     var _ = read();
-    frozen = next;
+    frozen = next && !ended;
+  }
+
+  /** With no process left, a freeze holds nothing up. */
+  synchronized void end() {
+    ended = true;
+    setFrozen(false);
   }
 
   /** The same clock, less the time that slowing has cost. It is for limits on the run's work. */

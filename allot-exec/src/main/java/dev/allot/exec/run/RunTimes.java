@@ -227,9 +227,13 @@ final class RunTimes {
     return endedAtNanos;
   }
 
-  /** Its files are stored by now, and only its report is to come. */
   synchronized void vacate() {
     vacatedAtNanos = System.nanoTime();
+  }
+
+  /** It ends no sooner than this, though it may have given up its room before. */
+  synchronized void endStoring() {
+    vacatedAtNanos = 0;
   }
 
   synchronized long heldUpMicros() {

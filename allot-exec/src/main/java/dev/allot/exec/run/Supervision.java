@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,6 @@ final class Supervision {
 
   /** A process that waits in the kernel may not stop for long, and forks nothing meanwhile. */
   private static final long FREEZE_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private static final long READER_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private static final long RELAY_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
@@ -169,17 +166,24 @@ final class Supervision {
     return limits;
   }
 
-  /**
-   * Returns when the cell is empty, or must be destroyed to be sure of it.
-   *
-   * @param saveGauges is called often, and then {@code hold} once, if it is to outlive the peer
-   */
-  void run(
-      byte[] input,
-      RunOutput output,
-      Executor copier,
-      Runnable saveGauges,
-      BiConsumer<OutputPipe, OutputPipe> hold)
+  /** What it needs of its run. */
+  interface Owner {
+    /** Is called often, if the run is to outlive the peer. */
+    void saveGauges();
+
+    /** Is then called once. */
+    void hold(OutputPipe stdout, OutputPipe stderr);
+
+    boolean hasEnteredCommands();
+
+    /** No process is left. {@code signalled} says whether an order to end had reached any. */
+    void ended(boolean signalled) throws IOException;
+
+    void vacate();
+  }
+
+  /** Returns when the cell is empty, or must be destroyed to be sure of it. */
+  void run(byte[] input, RunOutput output, Executor copier, Owner owner)
       throws IOException, InterruptedException {
     try (OutputPipe stdout =
             new OutputPipe(
@@ -205,16 +209,19 @@ final class Supervision {
       }
       cpu.begin();
       desired.setAlarm(alarm);
+      long enteredNanos;
       try {
         try {
-          follow(stdout, stderr, alarm, saveGauges, hold);
+          follow(stdout, stderr, alarm, owner);
+          enteredNanos = terminated && !lostCell ? awaitEntered(alarm, owner) : 0;
         } finally {
           kept.detach();
         }
+        owner.ended(terminated || (desired.killWanted() && (code() == Spawn.KILLED || cutShort())));
         stdout.awaitCopy();
         stderr.awaitCopy();
         if (stdout.hasSpill() || stderr.hasSpill()) {
-          passOnSpills(List.of(stdout, stderr), alarm);
+          passOnSpills(List.of(stdout, stderr), alarm, owner);
         }
       } finally {
         desired.setAlarm(null);
@@ -222,7 +229,7 @@ final class Supervision {
       }
       if (spawn.mainEnded()) {
         long lifeNanos = terminated || !grace.waived() ? spawn.wholeLifeNanos() : spawn.lifeNanos();
-        cpu.end(times.end(lifeNanos), desired.speed());
+        cpu.end(times.end(lifeNanos + enteredNanos), desired.speed());
       }
       if (spawn.served()) {
         if (everThawed) {
@@ -254,12 +261,7 @@ final class Supervision {
     started = gate == null || gate.opened();
   }
 
-  private void follow(
-      OutputPipe stdout,
-      OutputPipe stderr,
-      Descriptor alarm,
-      Runnable saveGauges,
-      BiConsumer<OutputPipe, OutputPipe> hold)
+  private void follow(OutputPipe stdout, OutputPipe stderr, Descriptor alarm, Owner owner)
       throws IOException {
     boolean stoodStill = false;
     while (!spawn.cellEmpty() && !(killing && System.nanoTime() - giveUpAtNanos > 0)) {
@@ -287,7 +289,7 @@ final class Supervision {
         limits.onShortage();
       }
       if ((ready & 1) != 0) {
-        if (!(held ? spawn.receive(cell.first(), kept::saveReply) : spawn.receive(cell.first()))) {
+        if (!spawn.receive(cell.first(), kept::saveReply)) {
           lostCell = true;
           return;
         }
@@ -320,10 +322,10 @@ final class Supervision {
         var _ = alarm.read();
       }
       if (kept.begun() && spawn.launch() != null) {
-        saveGauges.run();
-        if (!held && !spawn.mainEnded() && !spawn.cellEmpty()) {
+        owner.saveGauges();
+        if (!held && !spawn.cellEmpty()) {
           held = true;
-          hold.accept(stdout, stderr);
+          owner.hold(stdout, stderr);
         }
       }
       // A reply that is still unread may tell of the end.
@@ -334,16 +336,44 @@ final class Supervision {
     }
   }
 
-  /** A task that ended in a stall may have left more than its log can hold for a reader. */
-  private void passOnSpills(List<OutputPipe> pipes, Descriptor alarm) throws IOException {
-    long untilNanos = System.nanoTime() + READER_PATIENCE_NANOS;
-    while (pipes.stream().anyMatch(OutputPipe::hasSpill) && System.nanoTime() - untilNanos < 0) {
+  /**
+   * Ranks and other entered commands have had the SIGTERM too, and may outlast the task's own
+   * processes in saving their work. Returns how long that took.
+   */
+  private long awaitEntered(Descriptor alarm, Owner owner) throws IOException {
+    if (spawn.served() || !owner.hasEnteredCommands()) {
+      return 0;
+    }
+    long sinceNanos = System.nanoTime();
+    cell.processes().countEnteredAlone();
+    while (owner.hasEnteredCommands() && !desired.killWanted()) {
+      if (Descriptor.poll(Math.min(steer(), KILL_PERIOD_NANOS), alarm) != 0) {
+        var _ = alarm.read();
+      }
+    }
+    if (desired.killWanted()) {
+      cell.processes().killAllBut(List.of());
+    }
+    return System.nanoTime() - sinceNanos;
+  }
+
+  /**
+   * A task that ended in a stall may have left more than its log can hold for a reader. The log
+   * forgets one that has gone.
+   */
+  private void passOnSpills(List<OutputPipe> pipes, Descriptor alarm, Owner owner)
+      throws IOException {
+    while (pipes.stream().anyMatch(OutputPipe::hasSpill)) {
+
       boolean copied = false;
       for (OutputPipe pipe : pipes) {
         copied |= pipe.canCopySpill() && (pipe.copy() > 0 || !pipe.hasSpill());
       }
       if (!copied && desired.killWanted()) {
         return;
+      }
+      if (pipes.stream().anyMatch(pipe -> pipe.hasSpill() && pipe.heldBack())) {
+        owner.vacate();
       }
       if (!copied && Descriptor.poll(KILL_PERIOD_NANOS, alarm) != 0) {
         var _ = alarm.read();

@@ -36,7 +36,7 @@ public final class Staging implements AutoCloseable {
 
   private FileSupply.@Nullable Fetch fetch;
   private volatile long inputBytes = Long.MAX_VALUE;
-  private volatile boolean awaitsStore;
+
   private volatile FileSupply.@Nullable Stored stored;
 
   public Staging(FileSupply supply, Runner.Launch launch, BooleanSupplier stopWanted) {
@@ -90,11 +90,10 @@ public final class Staging implements AutoCloseable {
 
   /**
    * Call it once no process of the task can run. Returns why some files were not stored, or null.
+   * {@code onWait} is called, on any thread, when they must wait for the store.
    */
-  public @Nullable String collectFrom(CellFiles cell) throws InterruptedException {
-    var storing =
-        supply.collect(
-            launch, cell.scratchOnHost(), cell.scratchInside(), () -> awaitsStore = true);
+  public @Nullable String collectFrom(CellFiles cell, Runnable onWait) throws InterruptedException {
+    var storing = supply.collect(launch, cell.scratchOnHost(), cell.scratchInside(), onWait);
     try {
       while (!stopWanted.getAsBoolean()) {
         FileSupply.Stored done = FileWaits.look(storing);
@@ -105,7 +104,7 @@ public final class Staging implements AutoCloseable {
               : "some of its files could not be stored: " + done.leftOut();
         }
         if (!supply.reachable()) {
-          awaitsStore = true;
+          onWait.run();
         }
       }
       return "it was stopped before its files were stored";
@@ -114,11 +113,6 @@ public final class Staging implements AutoCloseable {
     } finally {
       storing.cancel(true);
     }
-  }
-
-  /** See {@link Runner.Run#awaitsFileStore}. */
-  public boolean awaitsStore() {
-    return awaitsStore;
   }
 
   public @Nullable String collected() {

@@ -99,14 +99,15 @@ class TaskEndTest {
                       : Defaults.defaultValue(method.getReturnType())));
       TestRunner.Started task = peer.start(TestRunner.shell("a", "seq 5000"));
       try {
-        TestRunner.await(task.run()::awaitsFileStore);
+        var vacated = new CompletableFuture<Boolean>();
+        task.run().whenVacated(() -> vacated.complete(true));
+        TestRunner.await(vacated::isDone);
         assertThat(task.exit()).isNotDone();
       } finally {
         copied.complete(List.of());
       }
 
       assertThat(task.exit().join().code()).isZero();
-      assertThat(task.run().awaitsFileStore()).isFalse();
     }
 
     @Test
