@@ -14,6 +14,10 @@ public record FilePattern(String text) {
   private static final String NO_INDEX = "4294967294";
 
   private static final int WIDEST = 10;
+
+  /** Far more than a path may have. Without it, a long job name and many %x would fill the heap. */
+  private static final int LONGEST = 64 << 10;
+
   private static final String NUMBERS = "AaJjnt";
   private static final Pattern PART = Pattern.compile("(?s)%(\\d{0,2})([AaJjNnstux%])|.[^%]*");
 
@@ -104,6 +108,9 @@ public record FilePattern(String text) {
       } else {
         int width = NUMBERS.contains(letter) ? Integer.parseInt("0" + part.group(1)) : 0;
         name.append(field.apply(letter.charAt(0), Math.min(WIDEST, width)));
+      }
+      if (name.length() > LONGEST) {
+        throw new SlurmError("the name of a file for input or output is too long");
       }
     }
     return name.toString();

@@ -1,7 +1,5 @@
 package dev.allot.slurm.common;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,8 +11,9 @@ import java.util.regex.Pattern;
 /** Lists such as {@code gpu[01-03,07],login}. */
 public final class HostList {
   private static final int MOST_HOSTS = 100_000;
+  private static final int LONGEST_NAME = 255;
   private static final Pattern ENTRY = Pattern.compile("(?:[^,\\s\\[]++|\\[[^]]*+]?)++");
-  private static final Pattern BRACKETS = Pattern.compile("([^\\[]*)\\[([^]]*)](.*)");
+  private static final Pattern BRACKETS = Pattern.compile("([^\\[]*+)\\[([^]]*+)]");
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");
 
   private HostList() {}
@@ -25,26 +24,58 @@ public final class HostList {
     return hosts;
   }
 
+  /** Each pair of brackets multiplies the names so far, so the bounds hold before the work. */
   private static void expand(String entry, List<String> hosts) {
-    Matcher parts = BRACKETS.matcher(entry);
-    if (!parts.matches()) {
-      hosts.add(entry);
-      return;
+    List<String> names = List.of("");
+    int at = 0;
+    for (Matcher brackets = BRACKETS.matcher(entry); brackets.lookingAt(); ) {
+      List<String> numbers = numbersIn(brackets.group(2), entry);
+      requireFew(hosts.size() + (long) names.size() * numbers.size());
+      String text = brackets.group(1);
+      names =
+          names.stream()
+              .flatMap(name -> numbers.stream().map(number -> joined(name, text + number)))
+              .toList();
+      at = brackets.end();
+      brackets.region(at, entry.length());
     }
-    for (String text : SlurmOptions.split(parts.group(2))) {
+    requireFew(hosts.size() + (long) names.size());
+    String rest = entry.substring(at);
+    names.forEach(name -> hosts.add(joined(name, rest)));
+  }
+
+  private static List<String> numbersIn(String ranges, String entry) {
+    List<String> numbers = new ArrayList<>();
+    for (String text : SlurmOptions.split(ranges)) {
       Matcher range = RANGE.matcher(text);
-      if (!range.matches()) {
+      int first = range.matches() ? Integer.parseInt(range.group(1)) : -1;
+      int last = first < 0 || range.group(2) == null ? first : Integer.parseInt(range.group(2));
+      if (first < 0 || last < first) {
         throw new SlurmError("Invalid hostlist: " + entry);
       }
+      requireFew(numbers.size() + 1L + last - first);
       String digits = "%0" + range.group(1).length() + "d";
-      int last = Integer.parseInt(requireNonNullElse(range.group(2), range.group(1)));
-      for (int number = Integer.parseInt(range.group(1)); number <= last; number++) {
-        if (hosts.size() == MOST_HOSTS) {
-          throw new SlurmError("Invalid hostlist: it has over " + MOST_HOSTS + " hosts");
-        }
-        expand(parts.group(1) + digits.formatted(number) + parts.group(3), hosts);
+      for (int number = first; number <= last; number++) {
+        numbers.add(digits.formatted(number));
       }
     }
+    if (numbers.isEmpty()) {
+      throw new SlurmError("Invalid hostlist: " + entry);
+    }
+    return numbers;
+  }
+
+  private static void requireFew(long hosts) {
+    if (hosts > MOST_HOSTS) {
+      throw new SlurmError("Invalid hostlist: it has over " + MOST_HOSTS + " hosts");
+    }
+  }
+
+  private static String joined(String start, String rest) {
+    if (start.length() + rest.length() > LONGEST_NAME) {
+      throw new SlurmError("Invalid hostlist: a name has over " + LONGEST_NAME + " characters");
+    }
+    return start + rest;
   }
 
   /** Passes the hosts that the option lists, or all if it was not given. */
