@@ -2,6 +2,7 @@ package dev.allot.exec.step;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Step;
@@ -36,7 +37,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +48,11 @@ import org.jspecify.annotations.Nullable;
 public final class JobSteps implements AutoCloseable {
   private static final String PROGRAM = "srun";
 
-  /** Each takes a thread. Further ones wait to be accepted. */
+  /** Each takes a descriptor, and a thread while it runs. Further ones wait to be accepted. */
   private static final int MOST_CALLS = 1024;
 
-  /** The peer holds them for each call and each rank, outside the job's limit on memory. */
-  private static final long MOST_HELD_BYTES = 64 << 20;
+  /** What a call and its plan take is not known until they are there. */
+  private static final int MOST_CALLS_BEING_READ = 8;
 
   private final Cell cell;
   private final Entrance entrance;
@@ -61,10 +61,10 @@ public final class JobSteps implements AutoCloseable {
   private final Consumer<List<Long>> onRelays;
   private final Executor threads;
   private final KeptRun kept;
-  private final StepTurns turns = new StepTurns();
+  private final StepTurns turns;
   private final AtomicInteger numbers = new AtomicInteger();
-  private final AtomicLong heldBytes = new AtomicLong();
   private final Semaphore calls = new Semaphore(MOST_CALLS);
+  private final Semaphore readers = new Semaphore(MOST_CALLS_BEING_READ);
   private final Set<Descriptor> sockets = new HashSet<>();
   private final TreeMap<Integer, Step> steps = new TreeMap<>();
   private @Nullable Descriptor ofRelays;
@@ -92,6 +92,7 @@ public final class JobSteps implements AutoCloseable {
         (name, value) -> ofJob.put(name, new String(value.getBytes(UTF_8), ISO_8859_1)));
     this.onRelays = onRelays;
     this.threads = threads;
+    turns = new StepTurns(threads);
   }
 
   /** Empty unless sbatch or srun sent the task, or this is the first of its several machines. */
@@ -173,6 +174,7 @@ public final class JobSteps implements AutoCloseable {
     try {
       while (true) {
         calls.acquire();
+        readers.acquire();
         // A call that is accepted is lost with this process.
         while (Descriptor.poll(TimeUnit.HOURS.toNanos(1), socket) == 0) {}
         if (closed) {
@@ -181,7 +183,7 @@ public final class JobSteps implements AutoCloseable {
         kept.beginCall();
         try {
           Descriptor connection = socket.accept();
-          threads.execute(() -> serve(connection));
+          threads.execute(() -> new Call(connection).begin());
         } catch (IOException e) {
           endCall();
           throw e;
@@ -195,96 +197,154 @@ public final class JobSteps implements AutoCloseable {
     }
   }
 
-  private void serve(Descriptor connection) {
-    var srun = new SrunProcess(connection);
-    boolean needed = false;
-    try (var room = new Room()) {
+  private interface Part {
+    /** Returns whether the call goes on. */
+    boolean serve() throws IOException, InterruptedException;
+  }
+
+  /** One call of srun. A step is read and planned twice, before its wait and after it. */
+  private final class Call implements StepTurns.Waiter {
+    private final SrunProcess srun;
+    private StepTurns.@Nullable Demand demand;
+    private int number;
+    private boolean isOfRelays;
+
+    Call(Descriptor connection) {
+      srun = new SrunProcess(connection);
+    }
+
+    void begin() {
+      serve(() -> own(srun.connection()) && answer(program.read(srun.connection())));
+      readers.release();
+    }
+
+    private void serve(Part part) {
+      boolean goesOn = false;
       try {
-        needed = own(connection) && answer(program.read(connection, room), srun, room);
-      } catch (IOException | ApiException e) {
-        srun.exit(1, "srun: error: " + e.getMessage() + "\n");
-      } catch (RuntimeException | StackOverflowError e) {
-        // The job wrote all that was read, and must not be able to stop its peer.
-        srun.exit(1, "srun: error: the job's peer cannot make sense of this call: " + e + "\n");
+        try {
+          goesOn = part.serve();
+        } catch (IOException | ApiException e) {
+          srun.exit(1, "srun: error: " + e.getMessage() + "\n");
+        } catch (RuntimeException | StackOverflowError e) {
+          // The job wrote all that was read, and must not be able to stop its peer.
+          srun.exit(1, "srun: error: the job's peer cannot make sense of this call: " + e + "\n");
+        }
+      } catch (IOException | InterruptedException _) {
+        // If srun still runs, it says that it has lost the peer.
+      } finally {
+        if (!goesOn) {
+          if (!isOfRelays) {
+            release(srun.connection());
+          }
+          endCall();
+          calls.release();
+        }
       }
-    } catch (IOException | InterruptedException _) {
-      // If srun still runs, it says that it has lost the peer.
-    } finally {
-      if (!needed) {
-        release(connection);
-      }
-      endCall();
-      calls.release();
     }
-  }
 
-  /** One call's part of {@link #MOST_HELD_BYTES}. */
-  private final class Room implements SrunProgram.Charge, AutoCloseable {
-    long bytes;
-
-    @Override
-    public void add(long more) throws IOException {
-      bytes += more;
-      if (heldBytes.addAndGet(more) > MOST_HELD_BYTES) {
+    private boolean answer(SrunProgram.Request request) throws IOException {
+      List<String> words = request.words();
+      if (words.size() > 1 && words.getFirst().equals(SlurmCaller.RELAY_OPTION)) {
+        isOfRelays = relay(words.subList(1, words.size()), request.variables(), srun);
+        return false;
+      }
+      StepRequest.Answer answer =
+          StepRequest.answer(words, request.variables(), ofJob, numbers::getAndIncrement);
+      StepPlan plan = answer.plan();
+      srun.print(1, answer.out());
+      srun.print(2, answer.err());
+      if (plan == null) {
+        srun.exit(answer.code(), "");
+        return false;
+      }
+      if (plan.onOwnTerminal()) {
+        StepPlan.Rank only = plan.ranks(List.of(new StepPlan.Place(0, List.of()))).getFirst();
+        srun.become(only.command(), only.variables());
+        return false;
+      }
+      number = plan.number();
+      demand = demandOf(plan, request);
+      if (demand.bytes() > demand.mostBytes()) {
         throw new IOException(
-            "the arguments and variables of this job's steps and ranks are over %d MiB in all"
-                .formatted(MOST_HELD_BYTES >> 20));
+            "the arguments and variables of the step's %d ranks are over %d MiB in all"
+                .formatted(plan.rankCount(), demand.mostBytes() >> 20));
       }
+      turns.join(this);
+      return true;
+    }
+
+    private static StepTurns.Demand demandOf(StepPlan plan, SrunProgram.Request request) {
+      return new StepTurns.Demand(plan.needs(), request.bytes() * (1 + plan.rankCount()));
     }
 
     @Override
-    public void close() {
-      heldBytes.addAndGet(-bytes);
+    public StepTurns.Demand demand() {
+      return requireNonNull(demand);
     }
-  }
 
-  /** Returns whether the connection is still needed. */
-  private boolean answer(SrunProgram.Request request, SrunProcess srun, Room room)
-      throws IOException, InterruptedException {
-    List<String> words = request.words();
-    if (words.size() > 1 && words.getFirst().equals(SlurmCaller.RELAY_OPTION)) {
-      return relay(words.subList(1, words.size()), request.variables(), srun);
+    @Override
+    public boolean hasEnded() {
+      return closed || srun.hasEnded();
     }
-    StepRequest.Answer answer =
-        StepRequest.answer(words, request.variables(), ofJob, numbers::getAndIncrement);
-    StepPlan plan = answer.plan();
-    srun.print(1, answer.out());
-    srun.print(2, answer.err());
-    if (plan == null) {
-      srun.exit(answer.code(), "");
-    } else if (plan.onOwnTerminal()) {
-      StepPlan.Rank only = plan.ranks(List.of(new StepPlan.Place(0, List.of()))).getFirst();
-      srun.become(only.command(), only.variables());
-    } else {
-      run(plan, srun, room);
-    }
-    return false;
-  }
 
-  private void run(StepPlan plan, SrunProcess srun, Room room)
-      throws IOException, InterruptedException {
-    StepTurns.Turn turn = turns.take(plan.needs(), () -> closed || srun.hasEnded());
-    if (turn == null) {
-      return;
+    @Override
+    public void proceed(StepTurns.@Nullable Turn turn) {
+      serve(
+          () -> {
+            if (turn != null) {
+              run(turn);
+            }
+            return false;
+          });
     }
-    var step =
-        new RunningStep(plan, srun, cell, ofJob.getOrDefault("CUDA_VISIBLE_DEVICES", ""), farRanks);
-    Step begun = plan.begunAt(System.currentTimeMillis());
-    note(begun);
-    int code = 1;
-    boolean ran = false;
-    try {
-      room.add(room.bytes * begun.ranks());
-      code = step.run(turn.places(), entrance, threads);
-      ran = true;
-      code = code == 0 && step.lostOutput() ? 1 : code;
-    } finally {
-      turns.giveBack(turn);
-      Integer kept = ran || !srun.hasEnded() ? Integer.valueOf(code) : null;
-      note(begun.ended(System.currentTimeMillis(), kept, step.cpuMs()));
+
+    private void run(StepTurns.Turn turn) throws IOException, InterruptedException {
+      StepPlan plan;
+      RunningStep step;
+      int code;
+      try {
+        plan = planAgain();
+        String gpus = ofJob.getOrDefault("CUDA_VISIBLE_DEVICES", "");
+        step = new RunningStep(plan, srun, cell, gpus, farRanks);
+        code = runAndNote(plan, step, turn);
+      } finally {
+        turns.giveBack(turn);
+      }
+      String lost = "srun: error: some output of step " + plan.id() + " could not be written\n";
+      srun.exit(code, step.lostOutput() ? lost : "");
     }
-    String lost = "srun: error: some output of step " + plan.id() + " could not be written\n";
-    srun.exit(code, step.lostOutput() ? lost : "");
+
+    private StepPlan planAgain() throws IOException, InterruptedException {
+      readers.acquire();
+      try {
+        SrunProgram.Request request = srun.askAgain();
+        StepPlan plan =
+            StepRequest.answer(request.words(), request.variables(), ofJob, () -> number).plan();
+        if (plan == null || !demandOf(plan, request).equals(demand)) {
+          throw new IOException("its arguments or variables changed while it waited");
+        }
+        return plan;
+      } finally {
+        readers.release();
+      }
+    }
+
+    private int runAndNote(StepPlan plan, RunningStep step, StepTurns.Turn turn)
+        throws IOException, InterruptedException {
+      Step begun = plan.begunAt(System.currentTimeMillis());
+      note(begun);
+      int code = 1;
+      boolean ran = false;
+      try {
+        code = step.run(turn.places(), entrance, threads);
+        ran = true;
+        code = code == 0 && step.lostOutput() ? 1 : code;
+        return code;
+      } finally {
+        Integer kept = ran || !srun.hasEnded() ? Integer.valueOf(code) : null;
+        note(begun.ended(System.currentTimeMillis(), kept, step.cpuMs()));
+      }
+    }
   }
 
   /** A success makes way first, as a result must stay small. */

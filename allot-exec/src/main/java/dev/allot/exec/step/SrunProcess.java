@@ -92,6 +92,16 @@ final class SrunProcess {
     return reply;
   }
 
+  SrunProgram.Request askAgain() throws IOException {
+    CallList list = new CallList();
+    SrunProgram.addRequest(list);
+    list.end();
+    proxy.send(list);
+    SrunProgram.Request request = SrunProgram.readRequest(connection);
+    var _ = reply(list);
+    return request;
+  }
+
   void print(int stream, String text) throws IOException {
     if (!text.isEmpty()) {
       CallList list = new CallList();

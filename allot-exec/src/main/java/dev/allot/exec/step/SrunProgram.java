@@ -24,14 +24,14 @@ import java.util.Map;
 final class SrunProgram {
   static final String SOCKET = "srun.socket";
 
+  /** A socket takes this much at once, so that no freeze cuts the write short. */
   private static final int CHUNK_BYTES = 32 << 10;
 
-  /** Each character of these stands for one byte, as they need not be UTF-8. */
-  record Request(List<String> words, Map<String, String> variables) {}
+  /** More than the kernel lets a program have. */
+  private static final int MOST_BYTES = 8 << 20;
 
-  interface Charge {
-    void add(long bytes) throws IOException;
-  }
+  /** Each character of these stands for one byte, as they need not be UTF-8. */
+  record Request(List<String> words, Map<String, String> variables, long bytes) {}
 
   /** Landlock keeps another task of the account from this program, but not from the socket. */
   final String secret;
@@ -63,6 +63,11 @@ final class SrunProgram {
     list.call(Syscall.DUP3, 0, CallList.CONNECTION, Linux.O_CLOEXEC).argumentFrom(0, socket);
     list.call(Syscall.CLOSE).argumentFrom(0, socket);
     list.call(Syscall.WRITE, CallList.CONNECTION, list.text(secret), secret.length());
+    addRequest(list);
+  }
+
+  /** The calls that send what {@link #readRequest} takes. */
+  static void addRequest(CallList list) {
     for (String name : List.of("cmdline", "environ")) {
       CallList.Label more = new CallList.Label();
       int file = list.open(list.text("/proc/self/" + name), Linux.O_CLOEXEC).result();
@@ -76,37 +81,46 @@ final class SrunProgram {
       list.call(Syscall.WRITE, CallList.CONNECTION, Proxy.SPARE_MEMORY)
           .argumentFrom(2, count)
           .ifGreater(more);
+      list.call(Syscall.CLOSE).argumentFrom(0, file);
     }
   }
 
-  /** {@code charge} hears of each piece's size before it is read. */
-  Request read(Descriptor connection, Charge charge) throws IOException {
+  Request read(Descriptor connection) throws IOException {
     if (!MessageDigest.isEqual(
         connection.readFully(secret.length()).array(), secret.getBytes(UTF_8))) {
       throw new IOException("it is not this job's srun");
     }
-    List<String> words = texts(connection, charge);
+    return readRequest(connection);
+  }
+
+  static Request readRequest(Descriptor connection) throws IOException {
+    String words = file(connection, MOST_BYTES);
+    String environment = file(connection, MOST_BYTES - words.length());
     Map<String, String> variables = new LinkedHashMap<>();
-    for (String variable : texts(connection, charge)) {
+    for (String variable : texts(environment)) {
       int at = variable.indexOf('=');
       if (at > 0) {
         variables.putIfAbsent(variable.substring(0, at), variable.substring(at + 1));
       }
     }
-    return new Request(words.stream().skip(1).toList(), variables);
+    return new Request(
+        texts(words).stream().skip(1).toList(), variables, words.length() + environment.length());
   }
 
-  private static List<String> texts(Descriptor connection, Charge charge) throws IOException {
+  private static String file(Descriptor connection, int mostBytes) throws IOException {
     var all = new StringBuilder();
     for (long count; (count = connection.readFully(Long.BYTES).getLong()) != 0; ) {
-      if (count < 0 || count > CHUNK_BYTES) {
+      if (count < 0 || count > Math.min(CHUNK_BYTES, mostBytes - all.length())) {
         throw new IOException("it is not this job's srun");
       }
-      charge.add(count);
       ByteBuffer chunk = connection.readFully((int) count);
       all.append(ISO_8859_1.decode(chunk));
     }
-    List<String> texts = Splitter.on('\0').splitToList(all);
+    return all.toString();
+  }
+
+  private static List<String> texts(String file) {
+    List<String> texts = Splitter.on('\0').splitToList(file);
     return texts.subList(0, texts.size() - 1);
   }
 }

@@ -3,24 +3,44 @@ package dev.allot.exec.step;
 import dev.allot.slurm.submit.StepPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets steps take turns at the CPUs and GPUs of their job's machines, in the order in which they
- * came.
+ * came, and at the peer's memory. A step that waits has no thread, and none of its variables here.
  */
 final class StepTurns {
   private static final long LOOK_MS = 500;
 
-  /** It has so many CPUs in each place, which count unless it overlaps other steps. */
-  record Turn(List<StepPlan.Place> places, int cpus, boolean counted) {}
+  /** The peer holds each rank's arguments and variables, outside the job's limit on memory. */
+  private static final long HELD_BYTES = 64 << 20;
+
+  private static final long HELD_BYTES_PER_CPU = 128 << 10;
+
+  /** {@code bytes} are those that the peer holds while it runs. */
+  record Demand(StepPlan.Needs needs, long bytes) {
+    long mostBytes() {
+      return HELD_BYTES + HELD_BYTES_PER_CPU * needs.allCpus().stream().mapToLong(n -> n).sum();
+    }
+  }
+
+  record Turn(Demand demand, List<StepPlan.Place> places) {}
+
+  interface Waiter {
+    Demand demand();
+
+    boolean hasEnded();
+
+    /** Comes on a thread of its own, and must give the turn back. With none, it has ended. */
+    void proceed(@Nullable Turn turn);
+  }
 
   /** What steps have of one machine. */
   private static final class Use {
@@ -28,49 +48,84 @@ final class StepTurns {
     int cpus;
   }
 
-  private final Map<Object, StepPlan.Needs> line = new LinkedHashMap<>();
+  private final Executor threads;
+  private final List<Waiter> line = new LinkedList<>();
   private final Map<Integer, Use> uses = new HashMap<>();
+  private long heldBytes;
+  private boolean watched;
 
-  /** Returns null if it gave up. */
-  synchronized @Nullable Turn take(StepPlan.Needs needs, BooleanSupplier givesUp)
-      throws InterruptedException {
-    if (needs.overlaps()) {
-      List<Integer> gpus = IntStream.range(0, needs.gpus()).boxed().toList();
-      return new Turn(
-          needs.allowed().stream()
-              .limit(needs.machines())
-              .map(machine -> new StepPlan.Place(machine, gpus))
-              .toList(),
-          0,
-          false);
-    }
-    Object place = new Object();
-    line.put(place, needs);
-    try {
-      for (; !givesUp.getAsBoolean(); wait(LOOK_MS)) {
-        List<StepPlan.Place> free = isNext(place, needs) ? roomFor(needs) : List.of();
-        if (free.size() == needs.machines()
-            && free.stream()
-                .map(StepPlan.Place::machine)
-                .toList()
-                .containsAll(needs.allowed().subList(0, needs.required()))) {
-          var turn = new Turn(free, needs.cpus(), true);
-          count(turn, true);
-          return turn;
-        }
-      }
-      return null;
-    } finally {
-      line.remove(place);
-      notifyAll();
+  StepTurns(Executor threads) {
+    this.threads = threads;
+  }
+
+  synchronized void join(Waiter waiter) {
+    line.add(waiter);
+    admit();
+    if (!line.isEmpty() && !watched) {
+      watched = true;
+      threads.execute(this::watch);
     }
   }
 
-  /** It passes only those that wait for other machines. */
-  private boolean isNext(Object place, StepPlan.Needs needs) {
-    return line.entrySet().stream()
-        .takeWhile(earlier -> !earlier.getKey().equals(place))
-        .allMatch(earlier -> Collections.disjoint(earlier.getValue().allowed(), needs.allowed()));
+  private synchronized void watch() {
+    try {
+      while (!line.isEmpty()) {
+        wait(LOOK_MS);
+        for (var waiters = line.iterator(); waiters.hasNext(); ) {
+          Waiter waiter = waiters.next();
+          if (waiter.hasEnded()) {
+            waiters.remove();
+            threads.execute(() -> waiter.proceed(null));
+          }
+        }
+        admit();
+      }
+    } catch (InterruptedException | RejectedExecutionException _) {
+      // The peer is stopping.
+    } finally {
+      watched = false;
+    }
+  }
+
+  /** A step passes only those that wait for other machines, unless it overlaps them. */
+  private void admit() {
+    var awaited = new BitSet();
+    for (var waiters = line.iterator(); waiters.hasNext(); ) {
+      Waiter waiter = waiters.next();
+      StepPlan.Needs needs = waiter.demand().needs();
+      boolean isNext = needs.overlaps() || needs.allowed().stream().noneMatch(awaited::get);
+      Turn turn = isNext ? turnFor(waiter.demand()) : null;
+      if (turn != null) {
+        waiters.remove();
+        count(turn, true);
+        threads.execute(() -> waiter.proceed(turn));
+      } else if (!needs.overlaps()) {
+        needs.allowed().forEach(awaited::set);
+      }
+    }
+  }
+
+  private @Nullable Turn turnFor(Demand demand) {
+    StepPlan.Needs needs = demand.needs();
+    // A step inside a step must not wait for its own parent.
+    if (heldBytes + demand.bytes() > (needs.nested() ? 2 : 1) * demand.mostBytes()) {
+      return null;
+    }
+    if (needs.overlaps()) {
+      List<Integer> gpus = IntStream.range(0, needs.gpus()).boxed().toList();
+      return new Turn(
+          demand,
+          needs.allowed().stream()
+              .limit(needs.machines())
+              .map(machine -> new StepPlan.Place(machine, gpus))
+              .toList());
+    }
+    List<StepPlan.Place> free = roomFor(needs);
+    List<Integer> machines = free.stream().map(StepPlan.Place::machine).toList();
+    return free.size() == needs.machines()
+            && machines.containsAll(needs.allowed().subList(0, needs.required()))
+        ? new Turn(demand, free)
+        : null;
   }
 
   private List<StepPlan.Place> roomFor(StepPlan.Needs needs) {
@@ -96,17 +151,20 @@ final class StepTurns {
   }
 
   private void count(Turn turn, boolean busy) {
+    StepPlan.Needs needs = turn.demand().needs();
+    heldBytes += busy ? turn.demand().bytes() : -turn.demand().bytes();
+    if (needs.overlaps()) {
+      return;
+    }
     for (StepPlan.Place place : turn.places()) {
       Use use = useOf(place.machine());
-      use.cpus += busy ? turn.cpus() : -turn.cpus();
+      use.cpus += busy ? needs.cpus() : -needs.cpus();
       place.gpus().forEach(gpu -> use.gpus.set(gpu, busy));
     }
   }
 
   synchronized void giveBack(Turn turn) {
-    if (turn.counted()) {
-      count(turn, false);
-      notifyAll();
-    }
+    count(turn, false);
+    admit();
   }
 }

@@ -44,7 +44,8 @@ public final class StepPlan {
       List<Integer> allCpus,
       int gpus,
       int allGpus,
-      boolean overlaps) {}
+      boolean overlaps,
+      boolean nested) {}
 
   /**
    * One of the job's machines, and the step's GPUs there, by their places among the visible ones.
@@ -150,9 +151,17 @@ public final class StepPlan {
     return variables.getOrDefault("SLURM_JOB_ID", "") + "." + number;
   }
 
+  public int number() {
+    return number;
+  }
+
+  public int rankCount() {
+    return size.tasks();
+  }
+
   public Needs needs() {
     // A step inside a step would wait for its own parent.
-    boolean overlaps = options.has("overlap") || variables.containsKey("SLURM_STEP_ID");
+    boolean nested = variables.containsKey("SLURM_STEP_ID");
     int gpus = Math.min(size.gpus(), visible.size());
     return new Needs(
         size.machines(),
@@ -162,7 +171,8 @@ public final class StepPlan {
         allCpus,
         gpus,
         visible.size(),
-        overlaps);
+        options.has("overlap") || nested,
+        nested);
   }
 
   /** Such a step has only its first rank, which takes srun's place, and waits for no turn. */
