@@ -4,9 +4,10 @@ import dev.allot.slurm.submit.StepPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.IntStream;
@@ -49,7 +50,7 @@ final class StepTurns {
   }
 
   private final Executor threads;
-  private final List<Waiter> line = new LinkedList<>();
+  private final Set<Waiter> line = new LinkedHashSet<>();
   private final Map<Integer, Use> uses = new HashMap<>();
   private long heldBytes;
   private boolean watched;
