@@ -1163,6 +1163,38 @@ paths:
             application/json:
               schema: {type: object, required: [missing], properties: {missing: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/objects/filled:
+    post:
+      operationId: filledBackupObjects
+      summary: Says that all of a backup's objects are put. A store that was empty serves no task until then.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [pool], properties: {pool: {type: string, description: That of the backup's head.}}}
+      responses:
+        "200":
+          description: The store is in use.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/backup/objects/small:
+    post:
+      operationId: smallBackupObjects
+      summary: Those of these objects that the store has in at most 32 KiB.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [keys], properties: {keys: {type: array, maxItems: 100, items: {type: string}}}}
+      responses:
+        "200":
+          description: Each in turn after its length, in four big-endian bytes. One of length -1 must be asked for alone.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/backup/saved:
     post:
       operationId: backupSaved
@@ -1175,7 +1207,6 @@ paths:
               type: object
               properties:
                 with_files: {type: boolean, description: The backup holds its objects. Otherwise the call does nothing.}
-                file_hold: {type: string, description: For peers of 0.8.0.}
       responses:
         "200":
           description: It is noted.
@@ -1187,6 +1218,8 @@ paths:
     post:
       operationId: restore
       summary: Founds a pool whose shards wait for a backup's pages. It needs the operator token.
+      parameters:
+        - {name: taken_at_ms, in: query, description: That of the head that the backup read first. The lost span begins there., schema: {type: integer}}
       requestBody:
         required: true
         content:
@@ -1207,6 +1240,8 @@ paths:
     post:
       operationId: refill
       summary: Gives up the disks that these shards wait for, and has them wait for a backup's pages.
+      parameters:
+        - {name: taken_at_ms, in: query, description: As for a restore., schema: {type: integer}}
       requestBody:
         required: true
         content:
@@ -1245,7 +1280,7 @@ paths:
           description: How many pages the shard has, or 2147483647 if its restore has finished.
           content:
             application/json:
-              schema: {type: object, required: [pages], properties: {pages: {type: integer}}}
+              schema: {type: object, required: [pages], properties: {pages: {type: integer}, missing_keys: {type: array, items: {type: string}, description: The pool keys that sealed the page's secrets and that the peer lacks.}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/restore/{backup}/finish:
     post:
@@ -2052,7 +2087,7 @@ components:
         taken_at_ms: {type: integer}
         state: {type: string, contentEncoding: base64}
         audit_mark: {type: string, description: It changes whenever audit entries leave the state for shard 0.}
-        file_hold: {type: string, description: Given only by peers of 0.8.0.}
+        file_hold: {type: string, description: Only in backups of 0.8.0.}
         has_file_store: {type: boolean}
     BackupPage:
       type: object
@@ -2066,7 +2101,7 @@ components:
       required: [key, need]
       properties:
         key: {type: string}
-        need: {enum: [required, wanted, optional], description: A backup fails if it cannot get a required one.}
+        need: {enum: [required, wanted, optional], description: A backup is whole without an optional one.}
     Charges:
       type: object
       required: [from_ms, to_ms, rows, unreachable_shards]

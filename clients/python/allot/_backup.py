@@ -2,6 +2,7 @@
 
 import base64
 import functools
+import io
 import json
 import os
 import re
@@ -13,7 +14,7 @@ import warnings
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import closing, contextmanager, nullcontext
 from pathlib import Path
 from typing import IO
 
@@ -28,6 +29,8 @@ _NAME_IN_FOLDER = re.compile(r"([0-9]{1,18})-.*\.backup")
 _LENGTH_BYTES = 4
 _SUM_BYTES = 4
 _MOST_PAGE_BYTES = 16 << 20
+# Memory holds an archive's index, so one file takes only so many objects.
+_MOST_OBJECTS_INSIDE = 1_000_000
 _FINISHED = 2**31 - 1
 _TRIES_PER_SHARD = 10
 
@@ -42,9 +45,29 @@ def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None
         path /= f"{number:06}-{date}-{uuid.uuid4().hex[:8]}.backup"
     elif path.exists() and not path.is_file():
         raise ValueError(f"{path} is not a plain file or a folder")
-    with _synced(path) as file:
-        head = _write(transport, file, folder, files, skip_lost)
-    _confirm(transport, head, files)
+    with _draft(path) as (file, keep_as):
+        manifest = _write(transport, file, folder, files, skip_lost)
+        gap = manifest.get("gap")
+        if gap and gap["lost"] and not skip_lost and path.exists():
+            # The backup that it would replace may have the last copy of what the store has lost.
+            path = path.with_name(f"{path.name}.incomplete")
+        keep_as(path)
+    _sync(path.parent)
+    if gap:
+        lack = (
+            f"the backup was saved to {path} and can be restored, but it lacks {gap['objects']} of"
+            f" its objects, which neither the file store nor a peer gave: {', '.join(gap['keys'])}"
+        )
+        if not skip_lost:
+            raise AllotError(
+                "not_found",
+                f"{lack}. Try again once all peers are up, put them back with"
+                " `allot restore --only-files`, or give skip_lost=True to allow that",
+            )
+        warnings.warn(lack, stacklevel=3)
+    if files and manifest["head"].get("has_file_store"):
+        # Only now may the pool give up the files that it keeps for a backup of 0.8.0.
+        _backup_files.try_once(transport, "POST", "/v1/backup/saved", {"with_files": True})
 
 
 def _backups_in(folder: Path) -> list[tuple[int, Path]]:
@@ -53,18 +76,20 @@ def _backups_in(folder: Path) -> list[tuple[int, Path]]:
 
 
 @contextmanager
-def _synced(path: Path) -> Iterator[IO[bytes]]:
-    """The file appears once it is whole."""
+def _draft(path: Path) -> Iterator[tuple[IO[bytes], Callable[[Path], None]]]:
+    """A file beside that path, and a function that syncs it and gives it its name."""
     descriptor, partial = tempfile.mkstemp(".partial", f"{path.name}.", path.parent)
+
+    def keep_as(name: Path) -> None:
+        file.flush()
+        os.fsync(descriptor)
+        Path(partial).replace(name)
+
     try:
         with os.fdopen(descriptor, "wb") as file:
-            yield file
-            file.flush()
-            os.fsync(descriptor)
-        Path(partial).replace(path)
+            yield file, keep_as
     finally:
         Path(partial).unlink(missing_ok=True)
-    _sync(path.parent)
 
 
 def _sync(path: Path) -> None:
@@ -93,8 +118,14 @@ class _Folder:
                 folder.mkdir(0o700, exist_ok=True)
                 _sync(folder.parent)
         if self.get(digest) is None:
-            with _synced(path) as file:
+            with _draft(path) as (file, keep_as):
                 file.write(data)
+                keep_as(path)
+
+    def sync(self) -> None:
+        """Makes the names last, also those that an interrupted backup has left."""
+        for folder in self._root.glob("objects/??"):
+            _sync(folder)
 
 
 class _Archive:
@@ -110,26 +141,20 @@ class _Archive:
         with self._lock:
             if digest not in self._written:
                 self._written.add(digest)
+                if len(self._written) > _MOST_OBJECTS_INSIDE:
+                    raise AllotError(
+                        "invalid",
+                        f"the pool has over {_MOST_OBJECTS_INSIDE} objects of files and output,"
+                        " which is too many for one file; save it to a folder",
+                    )
                 self._archive.writestr(name_of(digest), data)
-
-
-def _confirm(transport: Transport, head: Json, files: bool) -> None:
-    """Only now may the pool give up the files that it keeps for a backup of 0.8.0."""
-    try:
-        if hold := head.get("file_hold"):
-            transport.call("POST", "/v1/backup/saved", {"file_hold": hold}, harmless_if_late=True)
-        elif files and head.get("has_file_store"):
-            _backup_files.try_once(transport, "POST", "/v1/backup/saved", {"with_files": True})
-    except AllotError as e:
-        message = f"the backup is whole, but the pool has not heard that: {e.message}"
-        raise AllotError(e.code, message) from e
 
 
 def _write(
     transport: Transport, file: IO[bytes], folder: _Folder | None, files: bool, skip_lost: bool
 ) -> Json:
     head = _head(transport)
-    pool = head["pool"]
+    pool, begun_at_ms = head["pool"], head["taken_at_ms"]
 
     def nothing_moved() -> bool:
         """Audit entries move from the head to shard 0. One that moved in between is in neither."""
@@ -143,21 +168,24 @@ def _write(
     with (
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
         _backup_files.lease(transport) if files and head.get("has_file_store") else nullcontext(),
+        closing(_backup_files.Saver(transport, folder or _Archive(archive))) as objects,
     ):
-        objects = _backup_files.Saver(transport, folder or _Archive(archive))
         parts = [_save_shard(read, pool, n, archive) for n in range(1, head["shards"])]
         head = _head(transport, pool)
         parts.insert(0, _save_shard(read, pool, 0, archive, nothing_moved))
-        if files and objects.any_unnamed and head.keys() & {"file_hold", "has_file_store"}:
-            raise _backup_files.old_peer()
-        place = "none"
-        if files and not objects.any_unnamed:
-            objects.copy_all(skip_lost)
-            place = "folder" if folder else "inside"
-            lines = (f"{digest} {key}\n" for key, digest in sorted(objects.digests.items()))
-            archive.writestr(_OBJECTS, "".join(lines))
-        archive.writestr(_MANIFEST, json.dumps({"head": head, "shards": parts, "files": place}))
-    return head
+        # A backup is as old as its oldest part.
+        manifest = {"head": head | {"taken_at_ms": begun_at_ms}, "shards": parts, "files": "none"}
+        if files:
+            objects.copy_all()
+            manifest["files"] = "folder" if folder else "inside"
+            with io.TextIOWrapper(archive.open(_OBJECTS, "w", force_zip64=True), "utf-8") as out:
+                out.writelines(objects.lines())
+        if folder:
+            folder.sync()
+        if gap := objects.gap(skip_lost):
+            manifest["gap"] = gap
+        archive.writestr(_MANIFEST, json.dumps(manifest))
+    return manifest
 
 
 def _head(transport: Transport, pool: str | None = None) -> Json:
@@ -216,16 +244,22 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None, file
         _, path = max(found)
     with path.open("rb") as file:
         archive, manifest = _checked(file, path, files)
-        begin = {"state": manifest["head"]["state"]}
+        head = manifest["head"]
         if shards is None:
-            shards = range(manifest["head"]["shards"])
-            begun = transport.call("POST", "/v1/restore", begin)
+            shards = range(head["shards"])
+            begun = _begin(transport, "/v1/restore", head, {})
         else:
-            begun = transport.call("POST", "/v1/refill", begin | {"shards": list(shards)})
-        head, digests = manifest["head"], _digests(archive, manifest) if files else None
-        if digests is not None and (digests or head.get("has_file_store")):
+            begun = _begin(transport, "/v1/refill", head, {"shards": list(shards)})
+        if files and (gap := manifest.get("gap")):
+            warnings.warn(
+                f"the backup was saved without {gap['objects']} objects of files or output,"
+                f" such as {gap['keys'][0]}",
+                stacklevel=3,
+            )
+        holds_files = files and manifest.get("files", "none") != "none"
+        if holds_files and (head.get("has_file_store") or any(_objects(archive, manifest))):
             read = functools.partial(_object, archive, manifest, path)
-            _backup_files.restore(transport, head["pool"], digests, read)
+            _backup_files.restore(transport, head["pool"], _objects(archive, manifest), read)
         elif files and head.keys() & {"file_hold", "has_file_store"}:
             warnings.warn(
                 "the backup holds no files, so its tasks need their pool's file store",
@@ -234,11 +268,13 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None, file
         target = f"/v1/restore/{begun['backup']}"
         needed = False
         refusals = []
+        missing_keys: set[str] = set()
         for shard in shards:
             part = manifest["shards"][shard]
             with archive.open(part["entry"]) as pages:
                 try:
-                    needed |= _send(transport, f"{target}/shards/{shard}", pages, part["pages"])
+                    loads = f"{target}/shards/{shard}"
+                    needed |= _send(transport, loads, pages, part["pages"], missing_keys)
                 except AllotError as e:
                     if e.code != "conflict":
                         raise
@@ -250,7 +286,25 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None, file
         if refusals:
             rest = ". The other shards were filled" if any_filled else ""
             raise AllotError("conflict", ". ".join(refusals) + rest)
+        if missing_keys:
+            warnings.warn(
+                f"the peers lack the pool key {' and '.join(sorted(missing_keys))}, which sealed"
+                " the secrets of restored tasks. Append it to every peer's key file before you"
+                " resume, or those tasks fail",
+                stacklevel=3,
+            )
         return needed
+
+
+def _begin(transport: Transport, target: str, head: Json, more: Json) -> Json:
+    body = {"state": head["state"]} | more
+    try:
+        return transport.call("POST", f"{target}?taken_at_ms={head['taken_at_ms']}", body)
+    except AllotError as error:
+        if "unknown query parameter" not in error.message:
+            raise
+        # A peer of 0.9.0 serves a refill until the pool has been rolled.
+        return transport.call("POST", target, body)
 
 
 def _checked(file: IO[bytes], path: Path, files: bool) -> tuple[zipfile.ZipFile, Json]:
@@ -265,21 +319,19 @@ def _checked(file: IO[bytes], path: Path, files: bool) -> tuple[zipfile.ZipFile,
                 sound = all(_is_sound(_next_page(pages)) for _ in range(part["pages"]))
                 if not sound or pages.read(1):
                     raise ValueError(f"a page of {part['entry']} does not match its checksum")
-        digests = _digests(archive, manifest) if files else None
-        for digest in set((digests or {}).values()):
+        for _, digest in _objects(archive, manifest) if files else ():
             _object(archive, manifest, path, digest)
     except (zipfile.BadZipFile, zlib.error, EOFError, LookupError, RuntimeError, ValueError) as e:
         raise ValueError(f"{path} is cut short or damaged, or is no backup: {e}") from e
     return archive, manifest
 
 
-def _digests(archive: zipfile.ZipFile, manifest: Json) -> dict[str, str] | None:
-    """Of its objects, by key. None if it was made without them."""
-    if manifest.get("files", "none") == "none":
-        return None
-    return {
-        key: digest for digest, key in map(str.split, archive.read(_OBJECTS).decode().splitlines())
-    }
+def _objects(archive: zipfile.ZipFile, manifest: Json) -> Iterator[tuple[str, str]]:
+    """The key and the digest of each. Their list grows with the pool."""
+    if manifest.get("files", "none") != "none":
+        with io.TextIOWrapper(archive.open(_OBJECTS), "utf-8") as lines:
+            for digest, key in map(str.split, lines):
+                yield key, digest
 
 
 def _object(archive: zipfile.ZipFile, manifest: Json, path: Path, digest: str) -> bytes:
@@ -296,12 +348,16 @@ def _next_page(pages: IO[bytes]) -> bytes:
     return pages.read(min(int.from_bytes(pages.read(_LENGTH_BYTES), "big"), _MOST_PAGE_BYTES))
 
 
-def _send(transport: Transport, target: str, pages: IO[bytes], count: int) -> bool:
+def _send(
+    transport: Transport, target: str, pages: IO[bytes], count: int, missing_keys: set[str]
+) -> bool:
     """False if the shard's restore had finished already."""
     wanted = 0
     for number in range(count):
         rows = _next_page(pages)
         if number == wanted:
             body = {"rows": base64.b64encode(rows).decode()}
-            wanted = transport.call("POST", target, body, harmless_if_late=True)["pages"]
+            reply = transport.call("POST", target, body, harmless_if_late=True)
+            wanted = reply["pages"]
+            missing_keys.update(reply.get("missing_keys", ()))
     return wanted != _FINISHED

@@ -1,15 +1,17 @@
 """Moves the file store's objects into a backup, and back."""
 
 import hashlib
+import io
+import itertools
 import json
 import re
 import threading
 import uuid
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from typing import Protocol
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from typing import NamedTuple, Protocol, TypeVar
 from urllib.parse import urlencode
 
 from allot._peer import Request
@@ -20,8 +22,23 @@ _OBJECTS = "/v1/backup/objects"
 _HOLD_S = 120
 _RENEW_S = 20
 _AT_ONCE = 8
-_COMPARED_AT_ONCE = 48
+_LONG_LISTS_AT_ONCE = 2
+_KEYS_PER_CALL = 100
+_KEYS_AT_ONCE = 4_800
+_COMPARED_PER_CALL = 48
 _MOST_NAMED = 20
+_NEEDS = ("required", "wanted", "optional")
+# A stand-in may have one of its own, and two may name each other.
+_LAST_ROUND = 9
+
+_Item = TypeVar("_Item")
+_Answer = TypeVar("_Answer")
+
+
+class _Due(NamedTuple):
+    key: str
+    need: int
+    round: int
 
 
 class Sink(Protocol):
@@ -38,14 +55,6 @@ def digest_of(data: bytes) -> str:
 def name_of(digest: str) -> str:
     """Its path in a folder of backups, and its entry in an archive."""
     return f"objects/{digest[:2]}/{digest}"
-
-
-def old_peer() -> AllotError:
-    return AllotError(
-        "invalid",
-        "a peer of 0.8.0 cannot give a backup its files;"
-        " give only the URLs of upgraded peers, or files=False",
-    )
 
 
 def try_once(transport: Transport, method: str, target: str, body: Json | None = None) -> None:
@@ -78,83 +87,152 @@ def lease(transport: Transport) -> Iterator[None]:
 
 
 class Saver:
-    """Copies the objects that pages name, and those that these name in turn."""
+    """Copies the objects that pages name, and those that these name in turn.
+
+    Their keys wait in a temporary database, so its memory does not grow with the pool.
+    """
 
     def __init__(self, transport: Transport, sink: Sink) -> None:
+        # Some builds of Python lack it, and must still run tasks.
+        import sqlite3
+
         self._transport = transport
         self._sink = sink
-        self._due: dict[str, set[str]] = {"required": set(), "wanted": set(), "optional": set()}
-        self.digests: dict[str, str] = {}
-        self.any_unnamed = False
+        self._reads_many = True
+        self._long_lists = threading.Semaphore(_LONG_LISTS_AT_ONCE)
+        self._lock = threading.Lock()
+        self._keys = sqlite3.connect("", check_same_thread=False)
+        self._keys.executescript(
+            """PRAGMA journal_mode = OFF;
+            CREATE TABLE due (round, key, need, PRIMARY KEY (round, key)) WITHOUT ROWID;
+            CREATE TABLE saved (key PRIMARY KEY, digest) WITHOUT ROWID;
+            CREATE TABLE lacking (key PRIMARY KEY, need) WITHOUT ROWID;"""
+        )
+
+    def close(self) -> None:
+        self._keys.close()
 
     def page(self, target: str, files: bool) -> Json:
-        flag = "true" if files and not self.any_unnamed else "false"
-        try:
-            asked = f"{target}{'&' if '?' in target else '?'}files={flag}"
-            page = self._transport.call("GET", asked, harmless_if_late=True)
-        except AllotError as error:
-            if "unknown query parameter" not in error.message:
-                raise
-            # The peer runs 0.8.0.
-            self.any_unnamed = True
-            return self._transport.call("GET", target, harmless_if_late=True)
+        asked = f"{target}{'&' if '?' in target else '?'}files={'true' if files else 'false'}"
+        page = self._transport.call("GET", asked, harmless_if_late=True)
         for each in page.get("objects", ()):
-            self._due[each["need"]].add(each["key"])
+            self._add([each["key"]], _NEEDS.index(each["need"]), -1)
         return page
 
-    def copy_all(self, skip_lost: bool) -> None:
-        lost = sorted(self._copy(self._due["required"]))
-        if lost and not skip_lost:
-            raise AllotError(
-                "not_found",
-                f"no backup was made, as the file store has lost or damaged {len(lost)} of its"
-                f" objects, such as {', '.join(lost[:_MOST_NAMED])}. Send their files again, put"
-                " them back with `allot restore --only-files`, or give skip_lost=True",
-            )
-        if missing := sorted(self._copy(self._due["wanted"]).union(lost)):
-            warnings.warn(
-                f"the backup lacks {len(missing)} objects of files or output, which"
-                f" neither the file store nor a peer gave, such as {missing[0]}",
-                stacklevel=2,
-            )
-        self._copy(self._due["optional"])
+    def copy_all(self) -> None:
+        for turn in range(_LAST_ROUND + 1):
+            query = "SELECT key, need FROM due WHERE round = ? AND key > ? ORDER BY key LIMIT ?"
+            last = ""
+            while rows := self._keys.execute(query, (turn, last, _KEYS_AT_ONCE)).fetchall():
+                last = rows[-1][0]
+                due = [_Due(key, need, turn) for key, need in rows]
+                rest = _in_parallel(self._copy_small, _batches(due, _KEYS_PER_CALL))
+                _in_parallel(self._copy_alone, itertools.chain.from_iterable(rest))
 
-    def _copy(self, keys: set[str]) -> set[str]:
-        """Returns those that are missing."""
-        missing: set[str] = set()
-        named: set[str] = set()
+    def lines(self) -> Iterator[str]:
+        for key, digest in self._keys.execute("SELECT key, digest FROM saved ORDER BY key"):
+            yield f"{digest} {key}\n"
 
-        def copy(key: str) -> None:
-            lane = "/".join(key.split("/")[:2])
-            if (data := self._copy_one(key)) is not None:
-                named.update(_named_by(lane, key, data))
-            elif "/sets/" in key and (other := self._copy_one(f"{lane}/stand-ins/{key[-64:]}")):
-                named.add(_key(lane, "sets", other.decode()))
+    def gap(self, allowed: bool) -> Json | None:
+        """What it lacks, for the manifest."""
+        count, need = self._keys.execute("SELECT count(*), min(need) FROM lacking").fetchone()
+        first = self._keys.execute("SELECT key FROM lacking ORDER BY key LIMIT ?", (_MOST_NAMED,))
+        keys = [key for (key,) in first]
+        gap = {"objects": count, "keys": keys, "lost": need == 0, "allowed": allowed}
+        return gap if count else None
+
+    def _add(self, keys: Iterable[str], need: int, present: int) -> None:
+        """Pins come first, then sets and their stand-ins, and then all that names nothing."""
+
+        def round_of(key: str) -> int:
+            return 0 if "/pins/" in key else max(present + 1, 1) if "/sets/" in key else _LAST_ROUND
+
+        with self._lock:
+            self._keys.executemany(
+                "INSERT INTO due VALUES (?, ?, ?) ON CONFLICT (round, key)"
+                " DO UPDATE SET need = min(need, excluded.need)",
+                ((round_of(key), key, need) for key in keys),
+            )
+
+    def _copy_small(self, batch: list[_Due]) -> list[_Due]:
+        """Returns those that must be asked for alone."""
+        asked = [due for due in batch if not self._take_from_sink(due)]
+        if not asked or not self._reads_many:
+            return asked
+        body = json.dumps({"keys": [due.key for due in asked]}).encode()
+        if (data := self._bytes_or_none("POST", f"{_OBJECTS}/small", body)) is None:
+            # A peer of 0.9.0 serves backups until the pool has been rolled.
+            self._reads_many = False
+            return asked
+        reply, rest = io.BytesIO(data), []
+        for due in asked:
+            if (length := int.from_bytes(reply.read(4), "big", signed=True)) < 0:
+                rest.append(due)
             else:
-                missing.add(key)
+                self._keep(due, reply.read(length))
+        return rest
 
-        _in_parallel(copy, keys - self.digests.keys())
-        return missing | self._copy(named - keys) if named - keys else missing
+    def _copy_alone(self, due: _Due) -> None:
+        with self._turn(due):
+            if self._fetch(due) is not None:
+                return
+        lane = _lane_of(due.key)
+        # A resend may have given a lost set another with the same content.
+        stand_in = due._replace(key=f"{lane}/stand-ins/{due.key[-64:]}")
+        if 0 < due.round < _LAST_ROUND - 1 and (other := self._fetch(stand_in)):
+            self._add([_key(lane, "sets", other.decode())], due.need, due.round)
+        elif _NEEDS[due.need] != "optional":
+            with self._lock:
+                self._keys.execute("REPLACE INTO lacking VALUES (?, ?)", (due.key, due.need))
 
-    def _copy_one(self, key: str) -> bytes | None:
-        is_named = re.fullmatch("[0-9a-f]{64}", key[-64:]) and "/stand-ins/" not in key
-        data = self._sink.get(key[-64:]) if is_named else None
-        if data is None:
-            target = f"{_OBJECTS}?{urlencode({'key': key})}"
-            try:
-                data = _send(self._transport, "GET", target, None)["bytes"]
-            except AllotError as error:
-                if error.code != "not_found":
-                    raise
-                # A peer that does not know the call has not said that the object is missing.
-                if not error.message.startswith("key:"):
-                    raise old_peer() from error
-                return None
-            if is_named and digest_of(data) != key[-64:]:
-                raise AllotError("unavailable", f"{key} was damaged on its way from the pool")
-            self._sink.put(digest_of(data), data)
-        self.digests[key] = key[-64:] if is_named else digest_of(data)
+    def _turn(self, due: _Due) -> AbstractContextManager[object]:
+        """A list of files may take far more memory than any other object."""
+        return self._long_lists if due.round < _LAST_ROUND else nullcontext()
+
+    def _take_from_sink(self, due: _Due) -> bool:
+        with self._turn(due):
+            digest = _digest_in(due.key)
+            if digest is None or (data := self._sink.get(digest)) is None:
+                return False
+            self._note(due, digest, data)
+            return True
+
+    def _fetch(self, due: _Due) -> bytes | None:
+        data = self._bytes_or_none("GET", f"{_OBJECTS}?{urlencode({'key': due.key})}", None)
+        if data is not None:
+            self._keep(due, data)
         return data
+
+    def _bytes_or_none(self, method: str, target: str, body: bytes | None) -> bytes | None:
+        try:
+            data: bytes = _send(self._transport, method, target, body)["bytes"]
+        except AllotError as error:
+            if error.code != "not_found":
+                raise
+            return None
+        return data
+
+    def _keep(self, due: _Due, data: bytes) -> None:
+        digest = digest_of(data)
+        if _digest_in(due.key) not in (None, digest):
+            raise AllotError("unavailable", f"{due.key} was damaged on its way from the pool")
+        self._sink.put(digest, data)
+        self._note(due, digest, data)
+
+    def _note(self, due: _Due, digest: str, data: bytes) -> None:
+        with self._lock:
+            self._keys.execute("REPLACE INTO saved VALUES (?, ?)", (due.key, digest))
+        if due.round < _LAST_ROUND:
+            self._add(list(_named_by(_lane_of(due.key), due.key, data)), due.need, due.round)
+
+
+def _digest_in(key: str) -> str | None:
+    is_named = re.fullmatch("[0-9a-f]{64}", key[-64:]) and "/stand-ins/" not in key
+    return key[-64:] if is_named else None
+
+
+def _lane_of(key: str) -> str:
+    return "/".join(key.split("/")[:2])
 
 
 def _named_by(lane: str, key: str, data: bytes) -> Iterator[str]:
@@ -171,37 +249,55 @@ def _key(lane: str, kind: str, digest: str) -> str:
 
 
 def restore(
-    transport: Transport, pool: str, digests: Mapping[str, str], read: Callable[[str], bytes]
+    transport: Transport,
+    pool: str,
+    objects: Iterable[tuple[str, str]],
+    read: Callable[[str], bytes],
 ) -> None:
-    def put(key: str) -> None:
-        target = f"{_OBJECTS}?{urlencode({'key': key, 'pool': pool})}"
-        _send(transport, "PUT", target, read(digests[key]))
+    """Takes each object's key and digest."""
 
-    keys = list(digests)
+    def missing(some: list[tuple[str, str]]) -> list[tuple[str, str]]:
+        digests = dict(some)
+        asked = json.dumps({"pool": pool, "digests": digests}).encode()
+        keys = _send(transport, "POST", f"{_OBJECTS}/missing", asked)["missing"]
+        return [(key, digests[key]) for key in keys]
+
+    def put(listed: tuple[str, str]) -> None:
+        target = f"{_OBJECTS}?{urlencode({'key': listed[0], 'pool': pool})}"
+        _send(transport, "PUT", target, read(listed[1]))
+
     try:
-        # Even with no objects, the call takes an empty store.
-        for start in range(0, max(len(keys), 1), _COMPARED_AT_ONCE):
-            some = {key: digests[key] for key in keys[start : start + _COMPARED_AT_ONCE]}
-            asked = json.dumps({"pool": pool, "digests": some}).encode()
-            _in_parallel(put, _send(transport, "POST", f"{_OBJECTS}/missing", asked)["missing"])
+        # It takes an empty store, even if the backup has no objects.
+        missing([])
+        for part in _batches(objects, _KEYS_AT_ONCE):
+            lacking = _in_parallel(missing, _batches(part, _COMPARED_PER_CALL))
+            _in_parallel(put, itertools.chain.from_iterable(lacking))
+        _send(transport, "POST", f"{_OBJECTS}/filled", json.dumps({"pool": pool}).encode())
     except AllotError as error:
-        if error.code not in ("conflict", "not_found"):
+        if error.code == "conflict":
+            # With no store of its own the pool starts no task that needs one, so they can follow.
+            warnings.warn(
+                f"the backup's files were left out: {error.message}."
+                " Then run `allot restore --only-files`",
+                stacklevel=2,
+            )
+        # A peer of 0.9.0 lacks the last call, and has put the store in use already.
+        elif error.code != "not_found":
             raise
-        # With no store of its own the pool starts no task that needs one, so the files can follow.
-        warnings.warn(
-            f"the backup's files were left out: {error.message}."
-            " Then run `allot restore --only-files`",
-            stacklevel=2,
-        )
 
 
 def _send(transport: Transport, method: str, target: str, body: bytes | None) -> Json:
     return transport.send(Request(method, target, body, _HOLD_S, harmless_if_late=True))
 
 
-def _in_parallel(action: Callable[[str], None], keys: Iterable[str]) -> None:
+def _batches(items: Iterable[_Item], size: int) -> Iterator[list[_Item]]:
+    rest = iter(items)
+    return iter(lambda: list(itertools.islice(rest, size)), [])
+
+
+def _in_parallel(action: Callable[[_Item], _Answer], items: Iterable[_Item]) -> list[_Answer]:
     threads = ThreadPoolExecutor(_AT_ONCE)
     try:
-        list(threads.map(action, keys))
+        return list(threads.map(action, items))
     finally:
         threads.shutdown(cancel_futures=True)

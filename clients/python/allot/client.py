@@ -499,8 +499,8 @@ class Client:
         """Saves all that the pool has accepted, with tasks' files and long output.
 
         The file appears once it is whole. A folder gains a backup, and only the objects that it
-        lacks. With `files=False` it needs no file store. It fails if the store has lost an object,
-        unless `skip_lost` is set.
+        lacks. With `files=False` it needs no file store. If an object cannot be had, it saves the
+        rest and then fails, unless `skip_lost` is set.
         """
         _backup.save(self._transport, Path(path), files, skip_lost)
 

@@ -13,8 +13,11 @@ import unittest
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+from unittest import mock
 
 from allot import AllotError, Client, TaskRequest
+from allot._transport import Transport
 from tests.local_pool import LAUNCHER
 
 PRINTED = "".join(f"{n}\n" for n in range(1, 300_001))
@@ -157,10 +160,16 @@ class BackupFilesTest(unittest.TestCase):
         [lost] = self.store.glob(f"lanes/*/sets/*/{first}")
         lost.unlink()
 
-        self.assertIn(first, self.allot("backup", "whole.backup", code=1))
+        self.assertIn(first, self.allot("backup", "java.backup", code=1))
         with self.assertRaisesRegex(AllotError, first):
-            pool.backup(self.folder / "whole.backup")
-        self.assertEqual(list(self.folder.glob("whole.backup*")), [])
+            pool.backup(self.folder / "python.backup")
+        for name in "java.backup", "python.backup":
+            self.assertRegex(self.allot("restore", "--check", name, code=1), f"without 1.*{first}")
+        kept = {path: path.read_bytes() for path in self.folder.glob("*.backup")}
+        self.assertIn("java.backup.incomplete", self.allot("backup", "java.backup", code=1))
+        with self.assertRaisesRegex(AllotError, "python.backup.incomplete"):
+            pool.backup(self.folder / "python.backup")
+        self.assertEqual({path: path.read_bytes() for path in kept}, kept)
         self.allot("backup", "bare.backup", "--without-files")
         with zipfile.ZipFile(self.folder / "bare.backup") as archive:
             self.assertEqual(json.loads(archive.read("manifest.json"))["files"], "none")
@@ -215,6 +224,8 @@ class BackupFilesTest(unittest.TestCase):
         self.assertIn("--without-files", self.allot("restore", "nightly", "--key", "key", code=1))
         self.allot("restore", "nightly", "--key", "key", "--without-files")
         self.assertIn(lost, self.allot("restore", "nightly", "--only-files", code=1))
+        self.assertIn("filling", (self.store / "pool").read_text())
+        self.allot("restore", "nightly", "--only-files", "--skip-lost")
         pool = self.client()
         self.assertEqual(pool.files("a").read(sound, "out"), b"sound\n")
         with self.assertRaisesRegex(ValueError, "files=False"):
@@ -228,6 +239,39 @@ class BackupFilesTest(unittest.TestCase):
             pool.backup(self.folder / "python.backup", skip_lost=True)
         for backup in "java.backup", "python.backup":
             self.assertEqual(len(objects_of(self.folder / backup)), 2)
+            self.assertNotIn("is whole", self.allot("restore", "--check", backup))
+
+    def test_a_restore_has_earlier_attempts_and_names_its_date_and_a_wrong_key(self) -> None:
+        pool = self.found()
+        command = ["sh", "-c", "seq 300000; [ $ALLOT_ATTEMPT != 1 ] && sleep 600"]
+        [task] = pool.submit([TaskRequest("a", command, env={"MY_TOKEN": "secret"}, retries=3)])
+        assert task.id
+        deadline = time.monotonic() + 60
+        while pool.task(task.id).attempts < 2:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+        dates: list[int] = []
+        call = Transport.call
+
+        def dated(transport: Transport, method: str, target: str, *more: Any, **named: Any) -> Any:
+            reply = call(transport, method, target, *more, **named)
+            dates.extend([reply["taken_at_ms"]] if target == "/v1/backup" else [])
+            return reply
+
+        with mock.patch.object(Transport, "call", dated):
+            pool.backup(self.folder / "pool.backup")
+        self.allot("cancel", task.id)
+        self.destroy()
+        (self.folder / "key").unlink()
+        self.allot("keygen", "key")
+        self.start()
+
+        said = self.allot("restore", "pool.backup", "--key", "key", code=1)
+
+        self.assertIn("lack the pool key", said)
+        self.assertEqual(self.allot("logs", task.id, "--attempt", "1"), PRINTED)
+        self.assertLess(dates[0], dates[-1])
+        self.assertEqual(self.client()._get("/v1/resume")["setbacks"][0]["since_ms"], dates[0])
 
 
 def objects_of(backup: Path) -> set[bytes]:

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param pool the pool's id
  * @param state the lanes, tokens and cordons, which only a peer can read
  * @param auditMark it changes whenever audit entries leave the state for shard 0
- * @param fileHold given only by peers of 0.8.0, which keep a backup's files in the pool's store
+ * @param fileHold only in backups of 0.8.0, whose files stayed in the pool's store
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record BackupHead(
@@ -18,4 +18,8 @@ public record BackupHead(
     byte[] state,
     @Nullable String auditMark,
     @Nullable String fileHold,
-    @Nullable Boolean hasFileStore) {}
+    @Nullable Boolean hasFileStore) {
+  public BackupHead takenAt(long atMs) {
+    return new BackupHead(pool, shards, atMs, state, auditMark, fileHold, hasFileStore);
+  }
+}

@@ -4,11 +4,11 @@ package dev.allot.api;
 public record BackupObject(String key, Need need) {
   /** What it means if the object cannot be had. */
   public enum Need {
-    /** The pool has said that it is stored, so the backup fails. */
+    /** The pool has said that it is stored, so it is lost. */
     REQUIRED,
-    /** It may never have been stored, so the backup goes on, and says so. */
+    /** It may never have been stored, or only a peer that is away may have it. */
     WANTED,
-    /** Most tasks have none. */
+    /** Most tasks have none, so the backup is whole without it. */
     OPTIONAL
   }
 }

@@ -6,24 +6,26 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupHead;
+import dev.allot.api.FileRules;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,15 +53,31 @@ public final class BackupFile implements Closeable {
   /** No request could carry a longer one, so a longer length is damage. */
   private static final int MOST_PAGE_BYTES = 16 << 20;
 
+  private static final int OBJECTS_PER_PART = 4_800;
+
+  /** Bounds the objects that are in the heap together. A larger one is there alone. */
+  private static final int MOST_BYTES_AT_ONCE = 48 << 20;
+
   private final ZipFile zip;
   private final Manifest manifest;
   private final ObjectFolder beside;
 
-  /** By key. */
-  private final Map<String, String> digests = new LinkedHashMap<>();
+  private final Semaphore heap = new Semaphore(MOST_BYTES_AT_ONCE, true);
+  private long objects;
 
   /** The shards are in order. Entries that it does not name are tries that were given up. */
-  record Manifest(BackupHead head, List<Part> shards, @Nullable Place files) {}
+  record Manifest(BackupHead head, List<Part> shards, @Nullable Place files, @Nullable Gap gap) {}
+
+  /**
+   * The objects that its rows name, and that neither the file store nor a peer gave.
+   *
+   * @param keys the first few
+   * @param lost whether the pool had said of any that it was stored
+   * @param allowed whether the operator had said to go on without them
+   */
+  public record Gap(long objects, List<String> keys, boolean lost, boolean allowed) {}
+
+  record Listed(String key, String digest) {}
 
   /**
    * Where its files and long output are. A backup of 0.8.0 or before has none, and says nothing.
@@ -92,12 +110,7 @@ public final class BackupFile implements Closeable {
     for (Part part : manifest.shards()) {
       checkPages(part);
     }
-    if (holdsFiles()) {
-      new String(readWhole(OBJECTS), UTF_8)
-          .lines()
-          .map(line -> line.split(" ", 2))
-          .forEach(words -> digests.put(words[1], words[0]));
-    }
+    forEachPart(part -> objects += part.size());
   }
 
   /** The archive's own sums miss what was damaged before it was written. */
@@ -117,7 +130,8 @@ public final class BackupFile implements Closeable {
   public static BackupFile open(Path file) throws IOException {
     BackupFile backup = openWithObjectsUnchecked(file);
     try {
-      Parallel.forEach(List.copyOf(backup.digests.keySet()), backup::object);
+      backup.forEachPart(
+          part -> Parallel.forEach(part, object -> backup.withBytes(object, _ -> {})));
       return backup;
     } catch (IOException e) {
       backup.close();
@@ -167,20 +181,54 @@ public final class BackupFile implements Closeable {
     return !holdsFiles() && (head().hasFileStore() != null || head().fileHold() != null);
   }
 
-  /** The digest of each of its objects, by key. */
-  public Map<String, String> objects() {
-    return Collections.unmodifiableMap(digests);
+  /** Null if it lacks nothing, or was saved by a release that did not say. */
+  public @Nullable Gap gap() {
+    return manifest.gap();
   }
 
-  byte[] object(String key) throws IOException {
-    String digest = requireNonNull(digests.get(key));
-    String name = ObjectFolder.nameOf(digest);
-    byte[] bytes = manifest.files() == Place.FOLDER ? beside.get(digest) : readWhole(name);
-    if (bytes == null
-        || (manifest.files() == Place.INSIDE && !FileSets.digest(bytes).equals(digest))) {
-      throw new ZipException(name + ", which holds " + key + ", is missing or damaged");
+  /** How many of the file store's it holds. */
+  public long objects() {
+    return objects;
+  }
+
+  /** Reads the list of its objects a part at a time, as that grows with the pool. */
+  void forEachPart(Parallel.Step<List<Listed>> action) throws IOException {
+    if (!holdsFiles()) {
+      return;
     }
-    return bytes;
+    try (CheckedInputStream summed = summing(OBJECTS)) {
+      SortedSpool.Lines lines = new BufferedReader(new InputStreamReader(summed, UTF_8))::readLine;
+      for (List<String> some; (some = lines.next(OBJECTS_PER_PART)) != null; ) {
+        List<Listed> part = new ArrayList<>();
+        for (String line : some) {
+          String[] words = line.split(" ", 2);
+          if (words.length < 2 || !FileRules.isDigest(words[0])) {
+            throw new ZipException(OBJECTS + " has a damaged line");
+          }
+          part.add(new Listed(words[1], words[0]));
+        }
+        action.take(part);
+      }
+      requireSum(entry(OBJECTS), summed);
+    }
+  }
+
+  /** Throws a {@link ZipException} if the object is missing or damaged. */
+  void withBytes(Listed object, Parallel.Step<byte[]> action) throws IOException {
+    String name = ObjectFolder.nameOf(object.digest());
+    boolean inside = manifest.files() == Place.INSIDE;
+    long size = inside ? entry(name).getSize() : beside.root().resolve(name).toFile().length();
+    int permits = Math.clamp(size, 0, MOST_BYTES_AT_ONCE);
+    heap.acquireUninterruptibly(permits);
+    try {
+      byte[] bytes = inside ? readWhole(name) : beside.get(object.digest());
+      if (bytes == null || (inside && !FileSets.digest(bytes).equals(object.digest()))) {
+        throw new ZipException(name + ", which holds " + object.key() + ", is missing or damaged");
+      }
+      action.take(bytes);
+    } finally {
+      heap.release(permits);
+    }
   }
 
   private static Optional<Path> newestIn(Path folder) throws IOException {

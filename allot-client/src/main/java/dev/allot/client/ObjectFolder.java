@@ -32,7 +32,17 @@ record ObjectFolder(Path root) implements ObjectSaver.Sink {
     if (get(digest) == null) {
       Path file = root.resolve(nameOf(digest));
       SyncedFiles.makeFolder(requireNonNull(file.getParent()));
-      SyncedFiles.write(file, out -> out.write(bytes));
+      var _ = SyncedFiles.writeUnlisted(file, out -> out.write(bytes), () -> file);
+    }
+  }
+
+  /** Makes the names last, also those that an interrupted backup has left. */
+  void sync() throws IOException {
+    for (int first = 0; first < 256; first++) {
+      Path folder = root.resolve("objects/%02x".formatted(first));
+      if (Files.isDirectory(folder)) {
+        SyncedFiles.sync(folder);
+      }
     }
   }
 }

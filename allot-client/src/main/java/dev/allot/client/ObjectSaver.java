@@ -1,34 +1,50 @@
 package dev.allot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupObject;
+import dev.allot.api.BackupObject.Need;
 import dev.allot.api.FileRules;
 import dev.allot.files.FileSets;
 import dev.allot.files.Parallel;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.Stream;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the objects that a backup's rows name, and those that these name in turn. */
-final class ObjectSaver {
+/**
+ * Copies the objects that a backup's rows name, and those that these name in turn. Their keys wait
+ * on the disk, so its memory does not grow with the pool.
+ */
+final class ObjectSaver implements Closeable {
   static final String OBJECTS = "/v1/backup/objects";
 
   /** A peer answers within a minute. */
   static final Duration HOLD = Duration.ofMinutes(2);
 
+  private static final List<Need> NEEDS = List.of(Need.REQUIRED, Need.WANTED, Need.OPTIONAL);
   private static final int MOST_NAMED = 20;
+  private static final int KEYS_PER_CALL = 100;
+  private static final int KEYS_AT_ONCE = 48 * KEYS_PER_CALL;
+  private static final int LONG_LISTS_AT_ONCE = 2;
+
+  /** A stand-in may have one of its own, and two may name each other. */
+  private static final int MOST_ROUNDS_OF_SETS = 8;
 
   /** Where they go. It is called from several threads. */
   interface Sink {
@@ -40,101 +56,230 @@ final class ObjectSaver {
 
   private final Failover failover;
   private final Sink sink;
-  private final Map<BackupObject.Need, Set<String>> due = new EnumMap<>(BackupObject.Need.class);
 
-  /** By key. */
-  final SortedMap<String, String> digests = new ConcurrentSkipListMap<>();
+  // A line has a key, a blank and the place of its need among the NEEDS.
+  private final SortedSpool pins;
+  private final SortedSpool sets;
+  private final SortedSpool leaves;
 
-  /** The keys of those that were wanted, and could not be had. */
-  final Set<String> leftOut = new ConcurrentSkipListSet<>();
+  /** A line has a key, a blank and its digest. */
+  private final SortedSpool saved;
 
-  ObjectSaver(Failover failover, Sink sink) {
+  private final Semaphore longLists = new Semaphore(LONG_LISTS_AT_ONCE);
+  private final List<String> firstLacking = new ArrayList<>();
+  private long lacking;
+  private boolean anyLost;
+  private volatile boolean readsMany = true;
+
+  ObjectSaver(Failover failover, Sink sink, Path scratch) throws IOException {
     this.failover = failover;
     this.sink = sink;
+    pins = new SortedSpool(scratch);
+    sets = new SortedSpool(scratch);
+    leaves = new SortedSpool(scratch);
+    saved = new SortedSpool(scratch);
   }
 
-  void add(BackupObject object) {
-    due.computeIfAbsent(object.need(), _ -> new HashSet<>()).add(object.key());
+  void add(BackupObject object) throws IOException {
+    String key = object.key();
+    (isPin(key) ? pins : isSet(key) ? sets : leaves).add(key + " " + NEEDS.indexOf(object.need()));
   }
 
-  /** Throws if a required one is missing, unless it is to skip those. */
-  void copyAll(boolean skipsLost) throws IOException {
-    for (var each : due.entrySet()) {
-      Set<String> missing = copy(each.getValue());
-      if (each.getKey() == BackupObject.Need.REQUIRED && !skipsLost && !missing.isEmpty()) {
-        throw new ApiException(
-            ApiError.Code.NOT_FOUND,
-            "no backup was made, as the file store has lost or damaged %d of its objects: %s%s. Send their files again, put them back with `allot restore --only-files`, or give --skip-lost to save the rest"
-                .formatted(
-                    missing.size(),
-                    String.join(", ", missing.stream().limit(MOST_NAMED).toList()),
-                    missing.size() > MOST_NAMED ? ", and more" : ""));
+  void copyAll() throws IOException {
+    var _ = copy(pins, false);
+    int round = 1;
+    while (copy(sets, round < MOST_ROUNDS_OF_SETS)) {
+      round++;
+    }
+    var _ = copy(leaves, false);
+  }
+
+  /** Writes {@link BackupFile#OBJECTS}, and returns its number of lines. */
+  long list(OutputStream out) throws IOException {
+    SortedSpool.Lines lines = saved.drain();
+    long count = 0;
+    for (String line; (line = lines.next()) != null; count++) {
+      String key = keyIn(line);
+      out.write((line.substring(key.length() + 1) + " " + key + "\n").getBytes(UTF_8));
+    }
+    out.flush();
+    return count;
+  }
+
+  /** Null if it has all that was wanted. */
+  synchronized BackupFile.@Nullable Gap gap(boolean allowed) {
+    return lacking == 0
+        ? null
+        : new BackupFile.Gap(lacking, firstLacking.stream().sorted().toList(), anyLost, allowed);
+  }
+
+  /** False if none was due. */
+  private boolean copy(SortedSpool due, boolean takesStandIns) throws IOException {
+    SortedSpool.Lines lines = due.drain();
+    String last = "";
+    for (List<String> some; (some = lines.next(KEYS_AT_ONCE)) != null; ) {
+      List<BackupObject> objects = new ArrayList<>();
+      for (String line : some) {
+        // The greatest need comes first.
+        if (!keyIn(line).equals(last)) {
+          last = keyIn(line);
+          int need = Integer.parseInt(line.substring(last.length() + 1));
+          objects.add(new BackupObject(last, NEEDS.get(need)));
+        }
       }
-      if (each.getKey() != BackupObject.Need.OPTIONAL) {
-        leftOut.addAll(missing);
+      Queue<BackupObject> rest = new ConcurrentLinkedQueue<>();
+      Parallel.forEach(
+          objects.stream().gather(Gatherers.windowFixed(KEYS_PER_CALL)).toList(),
+          batch -> rest.addAll(copySmall(batch)));
+      Parallel.forEach(List.copyOf(rest), object -> copyAlone(object, takesStandIns));
+    }
+    return !last.isEmpty();
+  }
+
+  /** Returns those that must be asked for alone. */
+  private List<BackupObject> copySmall(List<BackupObject> objects) throws IOException {
+    List<BackupObject> asked = new ArrayList<>();
+    for (BackupObject object : objects) {
+      if (!inTurn(object, () -> takeFromSink(object))) {
+        asked.add(object);
       }
     }
+    ByteBuffer reply = asked.isEmpty() || !readsMany ? null : readMany(asked);
+    if (reply == null) {
+      return asked;
+    }
+    List<BackupObject> rest = new ArrayList<>();
+    for (BackupObject object : asked) {
+      int length = reply.getInt();
+      if (length < 0) {
+        rest.add(object);
+      } else {
+        byte[] bytes = new byte[length];
+        reply.get(bytes);
+        keep(object, bytes);
+      }
+    }
+    return rest;
   }
 
-  /** Returns the keys that are missing. */
-  private Set<String> copy(Set<String> keys) throws IOException {
-    Set<String> missing = new ConcurrentSkipListSet<>();
-    Set<String> named = ConcurrentHashMap.newKeySet();
-    Parallel.forEach(
-        keys.stream().filter(key -> !digests.containsKey(key)).toList(),
-        key -> {
-          byte[] bytes = copy(key);
-          if (bytes != null) {
-            namedBy(key, bytes).forEach(named::add);
-            return;
-          }
-          // A resend may have given a lost set another with the same content.
-          byte[] standIn =
-              key.contains("/sets/") ? copy(laneOf(key) + "stand-ins/" + digestIn(key)) : null;
-          if (standIn != null) {
-            named.add(keyOf(key, "sets", new String(standIn, UTF_8)));
-          } else {
-            missing.add(key);
-          }
-        });
-    named.removeAll(keys);
-    if (!named.isEmpty()) {
-      missing.addAll(copy(named));
-    }
-    return missing;
+  /** Null from a peer of 0.9.0, which serves backups until the pool has been rolled. */
+  private @Nullable ByteBuffer readMany(List<BackupObject> objects) {
+    var keys = Map.of("keys", objects.stream().map(BackupObject::key).toList());
+    byte[] reply = bytesOrNull(Call.idempotentPost(OBJECTS + "/small", keys));
+    readsMany = reply != null;
+    return reply == null ? null : ByteBuffer.wrap(reply);
   }
 
-  private byte @Nullable [] copy(String key) throws IOException {
-    String named = digestIn(key);
-    byte[] bytes = named == null ? null : sink.get(named);
-    if (bytes != null) {
-      digests.put(key, named);
-      return bytes;
+  private void copyAlone(BackupObject object, boolean takesStandIn) throws IOException {
+    String key = object.key();
+    if (inTurn(object, () -> fetch(object) != null)) {
+      return;
     }
+    // A resend may have given a lost set another with the same content.
+    byte[] standIn =
+        takesStandIn
+            ? fetch(new BackupObject(laneOf(key) + "stand-ins/" + digestIn(key), object.need()))
+            : null;
+    if (standIn != null) {
+      add(new BackupObject(keyOf(key, "sets", new String(standIn, UTF_8)), object.need()));
+    } else if (object.need() != Need.OPTIONAL) {
+      lack(object);
+    }
+  }
+
+  private synchronized void lack(BackupObject object) {
+    anyLost |= object.need() == Need.REQUIRED;
+    if (lacking++ < MOST_NAMED) {
+      firstLacking.add(object.key());
+    }
+  }
+
+  private interface Try {
+    boolean make() throws IOException;
+  }
+
+  /** A list of files may take far more of the heap than any other object. */
+  private boolean inTurn(BackupObject object, Try work) throws IOException {
+    int permits = isSet(object.key()) || isPin(object.key()) ? 1 : 0;
+    longLists.acquireUninterruptibly(permits);
     try {
-      bytes = failover.send(Call.get(OBJECTS).with("key", key).taking(HOLD)).bytes();
+      return work.make();
+    } finally {
+      longLists.release(permits);
+    }
+  }
+
+  private boolean takeFromSink(BackupObject object) throws IOException {
+    String digest = digestIn(object.key());
+    byte[] bytes = digest == null ? null : sink.get(digest);
+    if (bytes != null) {
+      note(object, requireNonNull(digest), bytes);
+    }
+    return bytes != null;
+  }
+
+  private byte @Nullable [] fetch(BackupObject object) throws IOException {
+    byte[] bytes = bytesOrNull(Call.get(OBJECTS).with("key", object.key()));
+    if (bytes != null) {
+      keep(object, bytes);
+    }
+    return bytes;
+  }
+
+  private byte @Nullable [] bytesOrNull(Call call) {
+    try {
+      byte[] bytes = failover.send(call.taking(HOLD)).bytes();
+      return bytes == null ? new byte[0] : bytes;
     } catch (ApiException e) {
       if (e.error().code() != ApiError.Code.NOT_FOUND) {
         throw e;
       }
-      // A peer that does not know the call has not said that the object is missing.
-      if (!e.error().message().startsWith("key:")) {
-        throw oldPeer();
-      }
       return null;
     }
-    String digest = bytes == null ? null : FileSets.digest(bytes);
-    if (bytes == null || digest == null || (named != null && !named.equals(digest))) {
-      throw new IOException(key + " was damaged on its way from the pool");
-    }
-    sink.put(digest, bytes);
-    digests.put(key, digest);
-    return bytes;
   }
 
-  static ApiException oldPeer() {
-    return ApiException.invalid(
-        "a peer of 0.8.0 cannot give a backup its files; give only the URLs of upgraded peers, or --without-files");
+  private void keep(BackupObject object, byte[] bytes) throws IOException {
+    String named = digestIn(object.key());
+    String digest = FileSets.digest(bytes);
+    if (bytes.length == 0 || (named != null && !named.equals(digest))) {
+      throw new IOException(object.key() + " was damaged on its way from the pool");
+    }
+    sink.put(digest, bytes);
+    note(object, digest, bytes);
+  }
+
+  private void note(BackupObject object, String digest, byte[] bytes) throws IOException {
+    String key = object.key();
+    saved.add(key + " " + digest);
+    if (!isSet(key) && !isPin(key)) {
+      return;
+    }
+    // As a tree, a list would take many times its size.
+    try (JsonParser json = PeerReply.JSON.createParser(bytes)) {
+      for (JsonToken token; (token = json.nextToken()) != null; ) {
+        var around = json.getParsingContext();
+        if (token != JsonToken.VALUE_STRING) {
+          continue;
+        }
+        if (isPin(key) && "set".equals(around.getCurrentName())) {
+          add(new BackupObject(keyOf(key, "sets", json.getText()), object.need()));
+        } else if (around.inArray() && "pieces".equals(around.getParent().getCurrentName())) {
+          add(new BackupObject(keyOf(key, "pieces", json.getText()), object.need()));
+        }
+      }
+    }
+  }
+
+  private static boolean isSet(String key) {
+    return key.contains("/sets/");
+  }
+
+  private static boolean isPin(String key) {
+    return key.contains("/pins/");
+  }
+
+  private static String keyIn(String line) {
+    return line.substring(0, line.indexOf(' '));
   }
 
   /** The digest of the object, if its key tells it. */
@@ -143,22 +288,18 @@ final class ObjectSaver {
     return FileRules.isDigest(end) && !key.contains("/stand-ins/") ? end : null;
   }
 
-  private static Stream<String> namedBy(String key, byte[] object) throws IOException {
-    if (key.contains("/sets/")) {
-      return FileSets.read(object).pieces().keySet().stream()
-          .map(piece -> keyOf(key, "pieces", piece));
-    }
-    return key.contains("/pins/")
-        ? PeerReply.JSON.readTree(object).findValuesAsText("set").stream()
-            .map(set -> keyOf(key, "sets", set))
-        : Stream.empty();
-  }
-
   private static String keyOf(String inSameLane, String kind, String digest) {
     return laneOf(inSameLane) + kind + "/" + digest.substring(0, 2) + "/" + digest;
   }
 
   private static String laneOf(String key) {
     return key.substring(0, key.indexOf('/', key.indexOf('/') + 1) + 1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (SortedSpool spool : List.of(pins, sets, leaves, saved)) {
+      spool.close();
+    }
   }
 }

@@ -1,6 +1,5 @@
 package dev.allot.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,7 +7,6 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
-import dev.allot.files.Parallel;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -21,15 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -41,13 +38,14 @@ public final class PoolBackups {
   /** Each page waits for three disks, so several shards are sent side by side. */
   private static final int SHARDS_SENT_AT_ONCE = 4;
 
-  /** The peer reads each of them. */
-  private static final int OBJECTS_COMPARED_AT_ONCE = 48;
+  /** The heap holds an archive's index, so one file takes only so many objects. */
+  private static final int MOST_OBJECTS_INSIDE = 1_000_000;
 
   private final Failover failover;
 
   private final boolean withFiles;
   private final boolean skipsLost;
+  private final Set<String> missingKeys = new ConcurrentSkipListSet<>();
   private volatile @Nullable String whyNoFiles;
 
   /**
@@ -55,9 +53,15 @@ public final class PoolBackups {
    *
    * @param file null if it went to a stream
    * @param objects how many of the file store's it holds
-   * @param leftOut the keys of the objects that neither the store nor a peer had
+   * @param gap null if it lacks nothing
    */
-  public record Saved(BackupHead head, @Nullable Path file, int objects, List<String> leftOut) {}
+  public record Saved(
+      BackupHead head, @Nullable Path file, long objects, BackupFile.@Nullable Gap gap) {
+    /** The keys of the first few objects that it lacks. */
+    public List<String> leftOut() {
+      return gap == null ? List.of() : gap.keys();
+    }
+  }
 
   PoolBackups(Failover failover) {
     this(failover, true, false);
@@ -74,7 +78,10 @@ public final class PoolBackups {
     return new PoolBackups(failover, false, skipsLost);
   }
 
-  /** Saves the rest where the file store has lost objects, and lists those as left out. */
+  /**
+   * Does not fail for objects that cannot be had. Without this, a backup that lacks some is saved
+   * all the same, and then fails as not found.
+   */
   public PoolBackups skippingLost() {
     return new PoolBackups(failover, withFiles, true);
   }
@@ -106,71 +113,92 @@ public final class PoolBackups {
       throw new IOException(path + " is not a plain file or a folder");
     }
     Path target = folder == null ? real : BackupFile.nextIn(real);
+    Path scratch = requireNonNull(target.getParent());
     var written = new AtomicReference<Saved>();
-    SyncedFiles.write(target, out -> written.set(write(out, folder)));
+    Path file =
+        SyncedFiles.write(
+            target,
+            out -> written.set(write(out, folder, scratch)),
+            () -> placeOf(requireNonNull(written.get()), target));
     Saved saved = requireNonNull(written.get());
-    confirm(saved.head());
-    return new Saved(saved.head(), target, saved.objects(), saved.leftOut());
+    confirm(requireWhole(saved, " to " + file).head());
+    return new Saved(saved.head(), file, saved.objects(), saved.gap());
+  }
+
+  /** The backup that it would replace may have the last copy of what the store has lost. */
+  private Path placeOf(Saved saved, Path target) {
+    BackupFile.Gap gap = saved.gap();
+    return gap != null && gap.lost() && !skipsLost && Files.exists(target)
+        ? target.resolveSibling(target.getFileName() + ".incomplete")
+        : target;
   }
 
   /** As {@link #save(OutputStream)}, and says more. */
   public Saved saveTo(OutputStream out) throws IOException {
-    return write(out, null);
+    return requireWhole(write(out, null, Path.of(System.getProperty("java.io.tmpdir"))), "");
+  }
+
+  private Saved requireWhole(Saved saved, String where) {
+    BackupFile.Gap gap = saved.gap();
+    if (gap != null && !skipsLost) {
+      throw new ApiException(
+          ApiError.Code.NOT_FOUND,
+          "the backup was saved%s and can be restored, but it lacks %d of its objects, which neither the file store nor a peer gave: %s%s. Try again once all peers are up, put them back with `allot restore --only-files`, or give --skip-lost to allow that"
+              .formatted(
+                  where,
+                  gap.objects(),
+                  String.join(", ", gap.keys()),
+                  gap.objects() > gap.keys().size() ? ", and more" : ""));
+    }
+    return saved;
   }
 
   /** Only now may the pool give up the files that it keeps for a backup of 0.8.0. */
   private void confirm(BackupHead head) {
-    try {
-      if (head.fileHold() != null) {
-        failover.send(
-            Call.idempotentPost("/v1/backup/saved", Map.of("file_hold", head.fileHold())));
-      } else if (withFiles && head.hasFileStore() != null) {
-        // A peer of 0.8.0 refuses it, and the next backup says it again.
-        var _ =
-            failover
-                .begin()
-                .send(Call.idempotentPost("/v1/backup/saved", Map.of("with_files", true)));
-      }
-    } catch (ApiException e) {
-      throw new ApiException(
-          e.error().code(),
-          "the backup is whole, but the pool has not heard that: " + e.error().message());
+    if (withFiles && head.hasFileStore() != null) {
+      // If the pool does not hear it, the next backup says it again.
+      var _ =
+          failover
+              .begin()
+              .send(Call.idempotentPost("/v1/backup/saved", Map.of("with_files", true)));
     }
   }
 
-  private Saved write(OutputStream out, @Nullable ObjectFolder folder) throws IOException {
+  private Saved write(OutputStream out, @Nullable ObjectFolder folder, Path scratch)
+      throws IOException {
     BackupHead first = head();
     var zip = new ZipOutputStream(new BufferedOutputStream(out, 1 << 16));
     zip.setLevel(Deflater.BEST_SPEED);
-    var objects = new ObjectSaver(failover, folder != null ? folder : sinkOf(zip));
     List<BackupFile.Part> parts = new ArrayList<>();
-    BackupHead head;
-    BackupFile.Place place = BackupFile.Place.NONE;
-    try (ExecutorService fetcher = Executors.newSingleThreadExecutor();
+    try (var objects = new ObjectSaver(failover, folder != null ? folder : sinkOf(zip), scratch);
+        ExecutorService fetcher = Executors.newSingleThreadExecutor();
         BackupLease _ =
             withFiles && first.hasFileStore() != null ? new BackupLease(failover) : null) {
       var saver = new ShardSaver(failover, first.pool(), zip, fetcher, withFiles ? objects : null);
       for (int shard = 1; shard < first.shards(); shard++) {
         parts.add(saver.save(shard, () -> true));
       }
-      head = saveAuditShard(saver, first.pool(), parts::addFirst);
-      if (saver.anyUnnamed && (head.fileHold() != null || head.hasFileStore() != null)) {
-        throw ObjectSaver.oldPeer();
-      }
-      if (withFiles && !saver.anyUnnamed) {
-        objects.copyAll(skipsLost);
+      // A backup is as old as its oldest part.
+      BackupHead head =
+          saveAuditShard(saver, first.pool(), parts::addFirst).takenAt(first.takenAtMs());
+      BackupFile.Place place = BackupFile.Place.NONE;
+      long count = 0;
+      if (withFiles) {
+        objects.copyAll();
         place = folder != null ? BackupFile.Place.FOLDER : BackupFile.Place.INSIDE;
         zip.putNextEntry(new ZipEntry(BackupFile.OBJECTS));
-        for (var object : objects.digests.entrySet()) {
-          zip.write((object.getValue() + " " + object.getKey() + "\n").getBytes(UTF_8));
-        }
+        count = objects.list(new BufferedOutputStream(zip));
       }
+      if (folder != null) {
+        folder.sync();
+      }
+      BackupFile.Gap gap = objects.gap(skipsLost);
+      zip.putNextEntry(new ZipEntry(BackupFile.MANIFEST));
+      zip.write(PeerReply.JSON.writeValueAsBytes(new BackupFile.Manifest(head, parts, place, gap)));
+      zip.finish();
+      zip.flush();
+      return new Saved(head, null, count, gap);
     }
-    zip.putNextEntry(new ZipEntry(BackupFile.MANIFEST));
-    zip.write(PeerReply.JSON.writeValueAsBytes(new BackupFile.Manifest(head, parts, place)));
-    zip.finish();
-    zip.flush();
-    return new Saved(head, null, objects.digests.size(), List.copyOf(objects.leftOut));
   }
 
   private static ObjectSaver.Sink sinkOf(ZipOutputStream zip) {
@@ -183,8 +211,14 @@ public final class PoolBackups {
 
       @Override
       public synchronized void put(String digest, byte[] bytes) throws IOException {
-        if (written.add(digest)) {
-          zip.putNextEntry(new ZipEntry(ObjectFolder.nameOf(digest)));
+        String name = ObjectFolder.nameOf(digest);
+        if (written.add(name)) {
+          if (written.size() > MOST_OBJECTS_INSIDE) {
+            throw ApiException.invalid(
+                "the pool has over %d objects of files and output, which is too many for one file; save it to a folder, such as nightly/"
+                    .formatted(MOST_OBJECTS_INSIDE));
+          }
+          zip.putNextEntry(new ZipEntry(name));
           zip.write(bytes);
         }
       }
@@ -228,7 +262,10 @@ public final class PoolBackups {
    */
   public boolean restore(BackupFile file) throws IOException {
     PeerReply begun =
-        failover.sendOnceListening(Call.post("/v1/restore", Map.of("state", file.head().state())));
+        begin(
+            Call.post("/v1/restore", Map.of("state", file.head().state())),
+            file,
+            failover::sendOnceListening);
     return fill(begun, file, IntStream.range(0, file.head().shards()).boxed().toList());
   }
 
@@ -237,67 +274,36 @@ public final class PoolBackups {
    * as {@link #restore} does.
    */
   public boolean refill(BackupFile file, List<Integer> shards) throws IOException {
-    return fill(
-        failover.send(
-            Call.post("/v1/refill", Map.of("state", file.head().state(), "shards", shards))),
-        file,
-        shards);
+    Call call = Call.post("/v1/refill", Map.of("state", file.head().state(), "shards", shards));
+    return fill(begin(call, file, failover::send), file, shards);
+  }
+
+  private static PeerReply begin(Call call, BackupFile file, Function<Call, PeerReply> send) {
+    try {
+      return send.apply(call.with("taken_at_ms", file.head().takenAtMs()));
+    } catch (ApiException e) {
+      if (!e.error().message().contains("unknown query parameter")) {
+        throw e;
+      }
+      // A peer of 0.9.0 serves a refill until the pool has been rolled.
+      return send.apply(call);
+    }
+  }
+
+  /** The ids of the pool keys that sealed restored tasks' secrets, and that the peers lack. */
+  public List<String> missingKeys() {
+    return List.copyOf(missingKeys);
   }
 
   /**
    * Puts those of a backup's objects in the pool's file store that it lacks, or has damaged, and
    * returns their number. It takes a store that is empty. A restore and a refill do this
    * themselves, unless the peers have no store or another pool's, for which this fails as a
-   * conflict. It puts all sound objects before it fails for those that the backup has lost.
+   * conflict. A store that was empty serves no task until this has succeeded. It puts all sound
+   * objects before it fails for those that the backup has lost, unless it is {@link #skippingLost}.
    */
   public int restoreFiles(BackupFile file) throws IOException {
-    String pool = file.head().pool();
-    List<List<String>> batches =
-        file.objects().keySet().stream()
-            .gather(Gatherers.windowFixed(OBJECTS_COMPARED_AT_ONCE))
-            .toList();
-    int copied = 0;
-    Map<String, IOException> lost = new ConcurrentSkipListMap<>();
-    for (List<String> keys : batches.isEmpty() ? List.of(List.<String>of()) : batches) {
-      var asked =
-          Map.of(
-              "pool",
-              pool,
-              "digests",
-              keys.stream()
-                  .collect(
-                      Collectors.toMap(
-                          key -> key, key -> requireNonNull(file.objects().get(key)))));
-      List<String> missing =
-          failover
-              .send(
-                  Call.idempotentPost(ObjectSaver.OBJECTS + "/missing", asked)
-                      .taking(ObjectSaver.HOLD))
-              .body()
-              .path("missing")
-              .valueStream()
-              .map(JsonNode::asText)
-              .toList();
-      Parallel.forEach(
-          missing,
-          key -> {
-            try {
-              failover.send(
-                  new Call("PUT", ObjectSaver.OBJECTS, file.object(key), ObjectSaver.HOLD, true)
-                      .with("key", key)
-                      .with("pool", pool));
-            } catch (IOException e) {
-              lost.put(key, e);
-            }
-          });
-      copied += missing.size();
-    }
-    if (!lost.isEmpty()) {
-      throw new IOException(
-          "the backup has lost %d of the %d objects that the file store lacked, and the others were put there: %s"
-              .formatted(lost.size(), copied, lost.values().iterator().next().getMessage()));
-    }
-    return copied;
+    return Math.clamp(new ObjectRestorer(failover, file).restore(skipsLost), 0, Integer.MAX_VALUE);
   }
 
   /** Why the last restore or refill left its files out, or null. */
@@ -311,15 +317,14 @@ public final class PoolBackups {
     try {
       if (withFiles
           && file.holdsFiles()
-          && (file.head().hasFileStore() != null || !file.objects().isEmpty())) {
+          && (file.head().hasFileStore() != null || file.objects() > 0)) {
         restoreFiles(file);
       }
     } catch (ApiException e) {
-      ApiError.Code code = e.error().code();
-      if (code != ApiError.Code.CONFLICT && code != ApiError.Code.NOT_FOUND) {
+      if (e.error().code() != ApiError.Code.CONFLICT) {
         throw e;
       }
-      whyNoFiles = code == ApiError.Code.CONFLICT ? e.error().message() : "this peer runs 0.8.0";
+      whyNoFiles = e.error().message();
     }
   }
 
@@ -366,7 +371,9 @@ public final class PoolBackups {
 
   private int load(String restore, int shard, byte[] rows) {
     Call call = Call.idempotentPost(restore + "/shards/" + shard, Map.of("rows", rows));
-    return failover.send(call).body().path("pages").asInt();
+    JsonNode reply = failover.send(call).body();
+    reply.path("missing_keys").forEach(id -> missingKeys.add(id.asText()));
+    return reply.path("pages").asInt();
   }
 
   static <T> T await(Future<T> work) throws IOException {

@@ -3,6 +3,7 @@ package dev.allot.client;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupChecksum;
+import dev.allot.api.BackupObject;
 import dev.allot.api.BackupPage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,9 +23,6 @@ final class ShardSaver {
   private final ZipOutputStream zip;
   private final ExecutorService fetcher;
   private final @Nullable ObjectSaver objects;
-
-  /** Whether a page came from a peer of 0.8.0, which cannot say what objects it names. */
-  volatile boolean anyUnnamed;
 
   /** With no {@code objects}, it does not ask for their names. */
   ShardSaver(
@@ -72,7 +70,9 @@ final class ShardSaver {
       zip.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
       zip.write(page.rows());
       if (objects != null && page.objects() != null) {
-        page.objects().forEach(objects::add);
+        for (BackupObject object : page.objects()) {
+          objects.add(object);
+        }
       }
       if (next == null) {
         return pages;
@@ -82,21 +82,9 @@ final class ShardSaver {
   }
 
   private BackupPage fetch(Call read) {
-    BackupPage page = send(read).as(BackupPage.class);
+    BackupPage page = failover.send(read.with("files", objects != null)).as(BackupPage.class);
     requireSound(page.rows());
     return page;
-  }
-
-  private PeerReply send(Call read) {
-    try {
-      return failover.send(read.with("files", objects != null && !anyUnnamed));
-    } catch (ApiException e) {
-      if (!e.error().message().contains("unknown query parameter")) {
-        throw e;
-      }
-      anyUnnamed = objects != null;
-      return failover.send(read);
-    }
   }
 
   static void requireSound(byte[] part) {

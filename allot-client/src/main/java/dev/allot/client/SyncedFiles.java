@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Makes files and folders that only their owner can read, and that last through a power cut. */
 final class SyncedFiles {
@@ -27,8 +28,18 @@ final class SyncedFiles {
 
   private SyncedFiles() {}
 
-  /** The file appears once it is whole. */
-  static void write(Path target, Parallel.Step<OutputStream> content) throws IOException {
+  /** The file appears once it is whole, under a name in the target's folder. */
+  static Path write(Path target, Parallel.Step<OutputStream> content, Supplier<Path> finalName)
+      throws IOException {
+    Path file = writeUnlisted(target, content, finalName);
+    sync(requireNonNull(target.getParent()));
+    return file;
+  }
+
+  /** As {@link #write}, but its name lasts only after a {@link #sync} of its folder. */
+  static Path writeUnlisted(
+      Path target, Parallel.Step<OutputStream> content, Supplier<Path> finalName)
+      throws IOException {
     Path folder = requireNonNull(target.getParent()).toRealPath();
     Path partial = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
     PARTIAL.add(partial);
@@ -37,8 +48,7 @@ final class SyncedFiles {
         content.take(Channels.newOutputStream(channel));
         channel.force(true);
       }
-      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-      sync(folder);
+      return Files.move(partial, finalName.get(), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partial);
       PARTIAL.remove(partial);
@@ -56,7 +66,7 @@ final class SyncedFiles {
     }
   }
 
-  private static void sync(Path folder) throws IOException {
+  static void sync(Path folder) throws IOException {
     try (FileChannel names = FileChannel.open(folder)) {
       names.force(true);
     }

@@ -139,6 +139,7 @@ class BackupFileTest {
               new BackupFile.Manifest(
                   new BackupHead("pool", shards, 0, state, null, null, null),
                   Collections.nCopies(shards, new BackupFile.Part("shard", 1)),
+                  null,
                   null)));
     }
     return bytes.toByteArray();

@@ -74,6 +74,17 @@ public final class BackupStore {
     return null;
   }
 
+  /** Whether it has that object in at most so many bytes. */
+  public boolean hasWithin(String key, int mostBytes) throws IOException {
+    for (String place : placesOf(key)) {
+      Long size = store.size(place);
+      if (size != null) {
+        return size <= mostBytes;
+      }
+    }
+    return false;
+  }
+
   boolean has(String key) throws IOException {
     return store.has(key);
   }
@@ -82,7 +93,10 @@ public final class BackupStore {
     return Lists.transform(store.list(prefix), ObjectStore.Listed::key);
   }
 
-  /** The keys that lack an object with that digest. It takes a store that no pool has used. */
+  /**
+   * The keys that lack an object with that digest. It takes a store that no pool has used, which
+   * then serves no task until it is {@link #filled}.
+   */
   public List<String> missing(String original, Map<String, String> digestsByKey)
       throws IOException {
     requireOwn(original);
@@ -108,23 +122,45 @@ public final class BackupStore {
     store.put(placesOf(key).getLast(), bytes);
   }
 
-  /** The store of the pool that the backup is of will do, as the operator is to hand it over. */
-  private void requireOwn(String original) throws IOException {
+  /** Only now may peers take an object that the store lacks for lost. */
+  public void filled(String original) throws IOException {
+    String owner = requireOwn(original);
+    if (owner.startsWith(ObjectStore.FILLING)) {
+      store.put(ObjectStore.MARK, owner.substring(ObjectStore.FILLING.length()).getBytes(UTF_8));
+    }
+  }
+
+  /**
+   * Returns the mark. The store of the pool that the backup is of will do, as the operator is to
+   * hand it over.
+   */
+  private String requireOwn(String original) throws IOException {
     String owner = owner();
     if (original.equals(owner)) {
-      return;
+      return original;
     }
     String self = pool.id();
     if (self == null) {
       throw new IOException("this peer is in no pool yet");
-    } else if (owner == null) {
-      store.put(ObjectStore.MARK, self.getBytes(UTF_8));
-    } else if (!owner.equals(self)) {
-      throw new ApiException(
-          ApiError.Code.CONFLICT,
-          "the file store belongs to the pool %s; if that is gone for good, put %s in the store's object `%s`"
-              .formatted(owner, self, ObjectStore.MARK));
     }
+    String filling = ObjectStore.FILLING + self;
+    if (owner == null) {
+      store.put(ObjectStore.MARK, filling.getBytes(UTF_8));
+      return filling;
+    }
+    if (!owner.equals(self) && !owner.equals(filling)) {
+      throw new ApiException(ApiError.Code.CONFLICT, "the file store " + ofOther(owner, self));
+    }
+    return owner;
+  }
+
+  /** What is to be done with a store that has another pool's mark. */
+  static String ofOther(String owner, String self) {
+    return owner.startsWith(ObjectStore.FILLING)
+        ? "was being filled for the pool %s; give this pool a store of its own, or, if that one is gone for good, empty the store"
+            .formatted(owner.substring(ObjectStore.FILLING.length()))
+        : "belongs to the pool %s; give this pool a store of its own, or, if that one is gone for good, put %s in the store's object `%s`"
+            .formatted(owner, self, ObjectStore.MARK);
   }
 
   private @Nullable String owner() throws IOException {

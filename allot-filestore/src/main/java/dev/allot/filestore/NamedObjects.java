@@ -57,20 +57,38 @@ public final class NamedObjects {
       return;
     }
     String start = new ObjectKeys(lane.identity()).outputs(task.id(), task.acceptedAtMs());
+    addAttempts(start, task.attempts() - 1);
     for (Output.Stream stream : Output.Stream.values()) {
-      for (int attempt = 1; attempt < task.attempts(); attempt++) {
-        add(start + StoredOutput.nameOf(attempt, stream), BackupObject.Need.OPTIONAL);
-      }
       String last = start + StoredOutput.nameOf(task.attempts(), stream);
       LongOutput whole = result.longOutput(stream);
       Output tail = result.output(stream, 0);
-      if (whole != null && whole.digest() != null) {
-        boolean stored = whole.place() == LongOutput.Place.STORE;
-        add(start + whole.digest(), stored ? BackupObject.Need.REQUIRED : BackupObject.Need.WANTED);
+      if (whole != null) {
+        add(
+            whole.digest() == null ? last : start + whole.digest(),
+            switch (whole.place()) {
+              case STORE -> BackupObject.Need.REQUIRED;
+              case PEER -> BackupObject.Need.WANTED;
+              case NOWHERE -> BackupObject.Need.OPTIONAL;
+            });
       } else if (tail == null || tail.offset() > 0) {
         add(last, BackupObject.Need.WANTED);
       } else if (result.outputLost() != null) {
         add(last, BackupObject.Need.OPTIONAL);
+      }
+    }
+  }
+
+  /** For a task that was unfinished in its snapshot. It may have gone on since. */
+  public void addAttemptsSoFar(Task task) {
+    int ended = task.attempts() - (task.state() == Task.State.WAITING ? 0 : 1);
+    keysOf(task.lane())
+        .forEach(lane -> addAttempts(lane.outputs(task.id(), task.acceptedAtMs()), ended));
+  }
+
+  private void addAttempts(String start, int attempts) {
+    for (int attempt = 1; attempt <= attempts; attempt++) {
+      for (Output.Stream stream : Output.Stream.values()) {
+        add(start + StoredOutput.nameOf(attempt, stream), BackupObject.Need.OPTIONAL);
       }
     }
   }

@@ -14,6 +14,9 @@ public interface ObjectStore {
   /** Names the pool whose store it is. A folder without it is the wrong one, or is not mounted. */
   String MARK = "pool";
 
+  /** Comes before the pool's id in the mark until a restore has put the last object. */
+  String FILLING = "filling ";
+
   /** One listing. */
   interface Pages {
     /** Null after the last. */

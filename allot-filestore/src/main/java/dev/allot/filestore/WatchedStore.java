@@ -176,10 +176,12 @@ final class WatchedStore implements ObjectStore {
     // The owner's sweeps would delete what another pool stores.
     String owner = new String(mark, UTF_8).strip();
     String self = pool.get();
-    if (self != null && !self.equals(owner)) {
+    if (owner.equals(FILLING + self)) {
       throw new IOException(
-          "it belongs to the pool %s; give this pool a store of its own, or, if that one is gone for good, put %s in the store's object `%s`"
-              .formatted(owner, self, MARK));
+          "a restore is filling it; if that was interrupted, or was run by an earlier release, run `allot restore --only-files` with this one");
+    }
+    if (self != null && !self.equals(owner)) {
+      throw new IOException("it " + BackupStore.ofOther(owner, self));
     }
     if (self != null) {
       marked = true;

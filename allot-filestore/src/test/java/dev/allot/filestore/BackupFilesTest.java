@@ -107,6 +107,9 @@ class BackupFilesTest extends StoreCase {
     Path mark = root.resolve(ObjectStore.MARK);
     Files.delete(mark);
     assertThat(forBackups().missing("original", objects)).containsExactly(key);
+    forBackups().put("original", key, "text".getBytes(UTF_8));
+    assertThatThrownBy(store::recognize).hasMessageContaining("a restore is filling it");
+    forBackups().filled("original");
     assertThat(mark).hasContent("pool");
 
     Files.writeString(mark, "original");
@@ -114,6 +117,7 @@ class BackupFilesTest extends StoreCase {
     assertThat(forBackups().missing("original", objects)).containsExactly(key);
     forBackups().put("original", key, "text".getBytes(UTF_8));
     assertThat(forBackups().missing("original", objects)).isEmpty();
+    forBackups().filled("original");
     assertThat(mark).hasContent("original");
 
     Files.writeString(mark, "another");

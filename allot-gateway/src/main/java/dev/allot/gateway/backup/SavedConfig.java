@@ -29,6 +29,13 @@ public record SavedConfig(
     return BackupCodec.decode(state, SavedConfig.class, "state");
   }
 
+  /** Its shards were read before it, and were no older than this. */
+  public SavedConfig begunAt(long atMs) {
+    return takenAtMs == null
+        ? this
+        : new SavedConfig(id, pool, epoch, poolConfig, Math.min(atMs, takenAtMs));
+  }
+
   public String name() {
     return HexFormat.of().toHexDigits(id);
   }

@@ -2,6 +2,9 @@ package dev.allot.node.api;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
@@ -10,6 +13,7 @@ import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
+import dev.allot.files.Parallel;
 import dev.allot.filestore.BackupStore;
 import dev.allot.filestore.PeerFiles;
 import dev.allot.filestore.StoredOutput;
@@ -26,8 +30,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,7 +50,8 @@ final class BackupFileRoutes {
   /** The list of a job of a million tasks is the largest. */
   private static final int MOST_OBJECT_BYTES = 256 << 20;
 
-  private static final int MOST_COMPARED = 100;
+  private static final int MOST_KEYS = 100;
+  private static final int MOST_SMALL_BYTES = 32 << 10;
   private static final Pattern LEASE = Pattern.compile("[0-9a-f-]{1,64}");
   private static final Pattern OUTPUT =
       Pattern.compile("/output/([^.]+)\\.([0-9]+)_(?:([0-9]+)\\.(std...)|(.+))$");
@@ -52,6 +59,10 @@ final class BackupFileRoutes {
   private record Compared(String pool, Map<String, String> digests) {}
 
   private record Missing(List<String> missing) {}
+
+  private record Wanted(List<String> keys) {}
+
+  private record Filled(String pool) {}
 
   private interface Work {
     ApiResponse answer() throws IOException;
@@ -72,6 +83,8 @@ final class BackupFileRoutes {
         Route.put("/v1/backup/leases/{lease}", Access.ADMIN, in -> lease(in, true)),
         Route.delete("/v1/backup/leases/{lease}", Access.ADMIN, in -> lease(in, false)),
         Route.post("/v1/backup/objects/missing", Access.ADMIN, this::missing),
+        Route.post("/v1/backup/objects/small", Access.ADMIN, this::small),
+        Route.post("/v1/backup/objects/filled", Access.ADMIN, this::filled),
         Route.put("/v1/backup/objects", Access.ADMIN, this::put)
             .withQuery("key", "pool")
             .takingBytes()
@@ -92,8 +105,31 @@ final class BackupFileRoutes {
                                 page,
                                 request.query("after"),
                                 view.poolConfig().lanes(),
-                                storeOf(view)),
+                                storeOf(view),
+                                ids -> tasksOf(request, ids)),
                             Integer.MAX_VALUE)));
+  }
+
+  /** Those that the pool still has. */
+  private static List<Task> tasksOf(ApiRequest request, Set<String> ids) {
+    List<Task> tasks = new ArrayList<>();
+    for (List<String> some : Iterables.partition(ids, MOST_KEYS)) {
+      List<CompletableFuture<Task>> asked =
+          some.stream()
+              .map(id -> request.pool().<Task>call((api, reply) -> api.task(id, 0, reply)))
+              .toList();
+      for (CompletableFuture<Task> answer : asked) {
+        try {
+          tasks.add(answer.join());
+        } catch (CompletionException e) {
+          if (!(e.getCause() instanceof ApiException refusal)
+              || refusal.error().code() != ApiError.Code.NOT_FOUND) {
+            throw e;
+          }
+        }
+      }
+    }
+    return tasks;
   }
 
   /** A caller that says nothing of files counts on the pool to keep them, as 0.8.0 did. */
@@ -145,8 +181,8 @@ final class BackupFileRoutes {
   private CompletableFuture<ApiResponse> missing(ApiRequest request) {
     Compared asked = request.json(Compared.class);
     String pool = ApiRequest.required(asked.pool(), "pool");
-    if (ApiRequest.required(asked.digests(), "digests").size() > MOST_COMPARED) {
-      throw ApiException.invalid("digests: at most " + MOST_COMPARED);
+    if (ApiRequest.required(asked.digests(), "digests").size() > MOST_KEYS) {
+      throw ApiException.invalid("digests: at most " + MOST_KEYS);
     }
     asked.digests().keySet().forEach(BackupStore::requireKey);
     return asAdmin(
@@ -162,6 +198,50 @@ final class BackupFileRoutes {
           target().put(pool, key, request.body());
           return ApiResponse.json(Map.of());
         });
+  }
+
+  private CompletableFuture<ApiResponse> filled(ApiRequest request) {
+    String pool = ApiRequest.required(request.json(Filled.class).pool(), "pool");
+    return asAdmin(
+        request,
+        () -> {
+          target().filled(pool);
+          return ApiResponse.json(Map.of());
+        });
+  }
+
+  private CompletableFuture<ApiResponse> small(ApiRequest request) {
+    List<String> keys = ApiRequest.required(request.json(Wanted.class).keys(), "keys");
+    if (keys.isEmpty() || keys.size() > MOST_KEYS) {
+      throw ApiException.invalid("keys: must be from 1 to " + MOST_KEYS);
+    }
+    keys.forEach(key -> BackupStore.requireKey(ApiRequest.required(key, "keys")));
+    return asAdmin(
+        request,
+        () -> {
+          Map<String, byte[]> found = new ConcurrentHashMap<>();
+          Parallel.forEach(
+              keys,
+              key -> {
+                boolean small = store != null && store.hasWithin(key, MOST_SMALL_BYTES);
+                byte[] bytes = small ? find(request, key) : null;
+                if (bytes != null && bytes.length <= MOST_SMALL_BYTES) {
+                  found.put(key, bytes);
+                }
+              });
+          ByteArrayDataOutput out = ByteStreams.newDataOutput();
+          for (String key : keys) {
+            byte[] bytes = found.get(key);
+            out.writeInt(bytes == null ? -1 : bytes.length);
+            out.write(bytes == null ? new byte[0] : bytes);
+          }
+          return responseOf(out.toByteArray());
+        });
+  }
+
+  private static ApiResponse responseOf(byte[] bytes) {
+    return new ApiResponse(
+        HttpResponseStatus.OK.code(), "application/octet-stream", () -> bytes, 1, Map.of());
   }
 
   private BackupStore target() {
@@ -183,8 +263,7 @@ final class BackupFileRoutes {
             throw new ApiException(
                 ApiError.Code.NOT_FOUND, "key: the pool has no sound copy of it");
           }
-          return new ApiResponse(
-              HttpResponseStatus.OK.code(), "application/octet-stream", () -> bytes, 1, Map.of());
+          return responseOf(bytes);
         });
   }
 

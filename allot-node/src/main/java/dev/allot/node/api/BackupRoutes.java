@@ -6,22 +6,27 @@ import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Reply;
+import dev.allot.env.Sealer;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.backup.SavedConfig;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
+import dev.allot.node.loop.Threads;
+import dev.allot.shard.backup.BackupCodec;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Saving a pool, and restoring it. */
 final class BackupRoutes {
-  /** Programs for 0.8.0 send the hold, which means nothing any more. */
-  private record Saved(@Nullable Boolean withFiles, @Nullable String fileHold) {}
+  private record Saved(@Nullable Boolean withFiles) {}
 
   private record Found(String state) {}
 
@@ -31,11 +36,13 @@ final class BackupRoutes {
 
   private record Named(String backup) {}
 
-  private record Loaded(int pages) {}
+  private record Loaded(int pages, @Nullable Set<String> missingKeys) {}
 
   private BackupRoutes() {}
 
-  static List<Route> routes(BackupFileRoutes files) {
+  static List<Route> routes(BackupFileRoutes files, Sealer sealer) {
+    // Not those of the files, which a store that hangs may hold.
+    Executor threads = Threads.onDemand("restore-pages", 4);
     return List.of(
         Route.get(
             "/v1/backup",
@@ -44,9 +51,10 @@ final class BackupRoutes {
         Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, in -> page(in, files))
             .withQuery("after", "files"),
         Route.post("/v1/backup/saved", Access.ADMIN, BackupRoutes::saved),
-        Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found),
-        Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill),
-        Route.post("/v1/restore/{backup}/shards/{shard}", Access.ADMIN, BackupRoutes::load),
+        Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found).withQuery("taken_at_ms"),
+        Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill).withQuery("taken_at_ms"),
+        Route.post(
+            "/v1/restore/{backup}/shards/{shard}", Access.ADMIN, in -> load(in, sealer, threads)),
         Route.post("/v1/restore/{backup}/finish", Access.ADMIN, BackupRoutes::finish));
   }
 
@@ -81,7 +89,7 @@ final class BackupRoutes {
   }
 
   private static CompletableFuture<ApiResponse> found(ApiRequest request) {
-    byte[] state = bytesOf(request.json(Found.class).state(), "state");
+    byte[] state = stateOf(request, request.json(Found.class).state());
     return request
         .pool()
         .<String>change((api, reply) -> api.backups().found(state, reply))
@@ -90,7 +98,7 @@ final class BackupRoutes {
 
   private static CompletableFuture<ApiResponse> refill(ApiRequest request) {
     Refill refill = request.json(Refill.class);
-    byte[] state = bytesOf(refill.state(), "state");
+    byte[] state = stateOf(request, refill.state());
     if (ApiRequest.required(refill.shards(), "shards").isEmpty()) {
       throw ApiException.invalid("shards: must not be empty");
     }
@@ -100,14 +108,20 @@ final class BackupRoutes {
         .thenApply(BackupRoutes::named);
   }
 
-  private static CompletableFuture<ApiResponse> load(ApiRequest request) {
+  private static CompletableFuture<ApiResponse> load(
+      ApiRequest request, Sealer sealer, Executor threads) {
     int shard = shardIn(request);
     byte[] rows = bytesOf(request.json(Page.class).rows(), "rows");
     return request
         .pool()
         .<Integer>change(
             (api, reply) -> api.backups().load(request.path("backup"), shard, rows, reply))
-        .thenApply(pages -> ApiResponse.json(new Loaded(pages)));
+        .thenApplyAsync(
+            pages -> {
+              Set<String> missing = PageSecrets.missingKeys(rows, sealer);
+              return ApiResponse.json(new Loaded(pages, missing.isEmpty() ? null : missing));
+            },
+            threads);
   }
 
   private static CompletableFuture<ApiResponse> finish(ApiRequest request) {
@@ -124,6 +138,12 @@ final class BackupRoutes {
 
   private static int shardIn(ApiRequest request) {
     return requireNonNull(request.number("shard", 0, Integer.MAX_VALUE)).intValue();
+  }
+
+  private static byte[] stateOf(ApiRequest request, @Nullable String base64) {
+    byte[] state = bytesOf(base64, "state");
+    Long atMs = request.number("taken_at_ms", 0, Long.MAX_VALUE);
+    return atMs == null ? state : BackupCodec.encode(SavedConfig.decode(state).begunAt(atMs));
   }
 
   private static byte[] bytesOf(@Nullable String base64, String field) {

@@ -15,16 +15,22 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.backup.BackupCodec;
 import dev.allot.shard.backup.SnapshotPage;
+import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.KeptResults;
 import dev.allot.shard.model.ResultBlock;
 import dev.allot.shard.model.TaskRow;
+import dev.allot.shard.store.ClaimPages;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.spec.TaskSpec;
+import dev.allot.task.TaskId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the objects that a backup's pages name. It runs beside the protocol, and blocks. */
@@ -45,7 +51,11 @@ final class PageObjects {
   }
 
   BackupPage describe(
-      BackupPage page, @Nullable String cursor, LaneTree lanes, @Nullable BackupStore store)
+      BackupPage page,
+      @Nullable String cursor,
+      LaneTree lanes,
+      @Nullable BackupStore store,
+      Function<Set<String>, List<Task>> tasksById)
       throws IOException {
     SnapshotPage read = BackupCodec.decode(page.rows(), SnapshotPage.class, "rows");
     List<Store.Row> rows = new ArrayList<>(read.rows());
@@ -58,9 +68,17 @@ final class PageObjects {
       starts.put(next, rows.removeLast());
     }
     var objects = new NamedObjects(lanes, store);
+    Set<String> triedBefore = new LinkedHashSet<>();
     for (Store.Row row : rows) {
       add(row, lanes, objects);
+      for (Claim claim : ClaimPages.claimsIn(row)) {
+        if (claim.attempts().size() > (claim.worker() == null ? 0 : 1)) {
+          triedBefore.add(new TaskId(read.shard(), claim.task()).toString());
+        }
+      }
     }
+    // An object's key has the time at which its task was accepted, which a claim lacks.
+    tasksById.apply(triedBefore).forEach(objects::addAttemptsSoFar);
     return new BackupPage(page.rows(), next, objects.all());
   }
 

@@ -60,7 +60,7 @@ public final class Routes {
     routes.addAll(JobRoutes.routes());
     routes.addAll(TokenRoutes.routes(sealer));
     var backupFiles = new BackupFileRoutes(files.files);
-    routes.addAll(BackupRoutes.routes(backupFiles));
+    routes.addAll(BackupRoutes.routes(backupFiles, sealer));
     routes.addAll(backupFiles.routes());
     routes.add(
         Route.get(

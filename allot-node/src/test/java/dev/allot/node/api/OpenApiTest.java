@@ -18,11 +18,15 @@ import dev.allot.filestore.PeerFiles;
 import dev.allot.filestore.PoolFacts;
 import dev.allot.log.Log;
 import dev.allot.node.http.Route;
+import dev.allot.shard.backup.BackupCodec;
+import dev.allot.shard.backup.SnapshotPage;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -55,9 +59,17 @@ class OpenApiTest {
           Map.entry("backupSaved", "{\"with_files\": true}"),
           Map.entry("putBackupObject", FILES),
           Map.entry("missingBackupObjects", "{\"pool\": \"1\", \"digests\": {}}"),
+          Map.entry("filledBackupObjects", "{\"pool\": \"1\"}"),
+          Map.entry("smallBackupObjects", "{\"keys\": [\"lanes/1/output/1-1-1.1_1.stdout\"]}"),
           Map.entry("restore", "{\"state\": \"AA==\"}"),
           Map.entry("refill", "{\"state\": \"AA==\", \"shards\": [1]}"),
-          Map.entry("restorePage", "{\"rows\": \"AA==\"}"),
+          Map.entry(
+              "restorePage",
+              "{\"rows\": \"%s\"}"
+                  .formatted(
+                      Base64.getEncoder()
+                          .encodeToString(
+                              BackupCodec.encode(new SnapshotPage(1, 1, 0, true, List.of()))))),
           Map.entry("cordon", "{\"peer\": \"h\"}"),
           Map.entry("restart", "{\"all\": true, \"percent\": 5, \"task_wait\": \"10m\"}"),
           Map.entry("stop", "{\"peers\": [\"host1\"], \"epoch\": 7}"),

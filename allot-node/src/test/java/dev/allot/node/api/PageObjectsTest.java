@@ -7,6 +7,7 @@ import dev.allot.api.BackupPage;
 import dev.allot.api.Lanes;
 import dev.allot.api.TaskRequest;
 import dev.allot.codec.Codec;
+import dev.allot.env.Sealer;
 import dev.allot.env.Store;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.backup.BackupCodec;
@@ -47,14 +48,29 @@ class PageObjectsTest {
             .build();
     byte[] row = Codec.PLAIN.encode(TaskRow.open(TaskSpec.of(large), 0));
 
-    BackupPage first = objects.describe(page(row, 0), null, lanes, null);
-    BackupPage second = objects.describe(page(row, 1), first.next(), lanes, null);
-    BackupPage last = objects.describe(page(row, 2), second.next(), lanes, null);
+    BackupPage first = objects.describe(page(row, 0), null, lanes, null, _ -> List.of());
+    BackupPage second = objects.describe(page(row, 1), first.next(), lanes, null, _ -> List.of());
+    BackupPage last = objects.describe(page(row, 2), second.next(), lanes, null, _ -> List.of());
 
     assertThat(PageObjects.plain(first.next())).isEqualTo("1");
     assertThat(last.objects()).singleElement().matches(object -> object.key().endsWith(SET));
-    assertThatThrownBy(() -> new PageObjects().describe(page(row, 2), second.next(), lanes, null))
+    assertThatThrownBy(
+            () ->
+                new PageObjects()
+                    .describe(page(row, 2), second.next(), lanes, null, _ -> List.of()))
         .hasMessageContaining("read the shard from its start");
+  }
+
+  @Test
+  void aSecretThatThePeerCannotOpenNamesItsKey() {
+    TaskRequest task =
+        TaskRequest.builder("a")
+            .command(List.of("true"))
+            .env(Map.of("TOKEN", Sealer.PREFIX + "abc:text", "PLAIN", "def:text"))
+            .build();
+    byte[] page = page(Codec.PLAIN.encode(TaskRow.open(TaskSpec.of(task), 0)), 0).rows();
+
+    assertThat(PageSecrets.missingKeys(page, Sealer.NONE)).containsExactly("abc");
   }
 
   private static BackupPage page(byte[] row, int number) {

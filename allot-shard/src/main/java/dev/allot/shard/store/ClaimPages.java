@@ -2,7 +2,9 @@ package dev.allot.shard.store;
 
 import com.google.common.collect.Lists;
 import dev.allot.codec.Codec;
+import dev.allot.env.Store;
 import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,6 +30,16 @@ public final class ClaimPages {
       batch.putAhead(RowKeys.claimPage(odd, page), new Page(pages.get(page)));
     }
     batch.put(RowKeys.claimPages(), new Index(sequence, odd, pages.size()));
+  }
+
+  /** The claims in any row of a shard, with those that it has outdated since. */
+  public static List<Claim> claimsIn(Store.Row row) {
+    if (RowKeys.isOfJournal(row.key())) {
+      return Codec.PLAIN.decode(row.value(), ShardRecord.class).claims();
+    }
+    return RowKeys.isOfClaimPage(row.key())
+        ? Codec.PLAIN.decode(row.value(), Page.class).claims()
+        : List.of();
   }
 
   /** Empty if that snapshot holds its claims itself. */

@@ -156,6 +156,18 @@ public final class RowKeys {
     return row[0] == TASK;
   }
 
+  public static boolean isOfCommonPart(byte[] row) {
+    return row[0] == COMMON_PART;
+  }
+
+  public static boolean isOfJournal(byte[] row) {
+    return row[0] == JOURNAL;
+  }
+
+  static boolean isOfClaimPage(byte[] row) {
+    return row[0] == CLAIM_PAGE;
+  }
+
   public static boolean isOfResults(byte[] row) {
     return row[0] == RESULTS;
   }

@@ -33,7 +33,7 @@ public final class BackupCommand extends Subcommand {
 
   @Option(
       names = "--skip-lost",
-      description = "Save the rest if the file store has lost some objects for good.")
+      description = "Exit with 0 even if the backup lacks files or output that cannot be had.")
   boolean skipLost;
 
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
@@ -44,12 +44,12 @@ public final class BackupCommand extends Subcommand {
     PoolBackups all = connection.open(host(), key.file).admin().backups();
     PoolBackups backups = withoutFiles ? all.withoutFiles() : skipLost ? all.skippingLost() : all;
     PoolBackups.Saved saved = target.equals("-") ? saveToOutput(backups) : saveToPath(backups);
-    if (!saved.leftOut().isEmpty()) {
+    if (saved.gap() != null) {
       err()
           .println(
               "Left out %s of files or output, which neither the file store nor a peer gave, such as %s."
                   .formatted(
-                      Text.count(saved.leftOut().size(), "object"),
+                      Text.count(saved.gap().objects(), "object"),
                       Text.printable(saved.leftOut().getFirst())));
     }
     return OK;

@@ -52,6 +52,11 @@ public final class RestoreCommand extends Subcommand {
       description = "Only put the files and output that it lacks in the running pool's file store.")
   boolean onlyFiles;
 
+  @Option(
+      names = "--skip-lost",
+      description = "With --only-files: put the store in use even if the backup has lost objects.")
+  boolean skipLost;
+
   @Mixin final ConnectionOptions connection = new ConnectionOptions();
   @Mixin final OperatorKey key = new OperatorKey();
 
@@ -63,6 +68,9 @@ public final class RestoreCommand extends Subcommand {
     if (onlyFiles && (onlyCheck || withoutFiles || !shards.isEmpty())) {
       throw usage("--only-files cannot be given with --check, --shard or --without-files");
     }
+    if (skipLost && !onlyFiles) {
+      throw usage("--skip-lost needs --only-files");
+    }
     if (!onlyCheck && !onlyFiles && shards.isEmpty() && key.file == null) {
       throw usage("founding a pool needs the pool key; give --key FILE");
     }
@@ -71,19 +79,30 @@ public final class RestoreCommand extends Subcommand {
             ? BackupFile.openWithObjectsUnchecked(file)
             : BackupFile.open(file)) {
       String date = Text.time(backup.head().takenAtMs());
+      BackupFile.Gap gap = backup.gap();
+      String lack =
+          gap == null
+              ? null
+              : "was saved without %s of files or output, such as %s."
+                  .formatted(
+                      Text.count(gap.objects(), "object"), Text.printable(gap.keys().getFirst()));
       if (onlyCheck) {
         out()
             .println(
                 "The backup of "
                     + date
-                    + " is whole."
+                    + (gap == null ? " is whole." : " can be restored, but " + lack)
                     + (!backup.holdsFiles()
                         ? " It holds no files."
                         : withoutFiles ? " Its files were not checked." : ""));
-        return OK;
+        return gap == null || gap.allowed() ? OK : FAILED;
+      }
+      if (gap != null && !withoutFiles) {
+        err().println("The backup " + lack);
       }
       PoolAdmin admin = connection.open(host(), key.file).admin();
-      PoolBackups backups = withoutFiles ? admin.backups().withoutFiles() : admin.backups();
+      PoolBackups all = admin.backups();
+      PoolBackups backups = withoutFiles ? all.withoutFiles() : skipLost ? all.skippingLost() : all;
       if (onlyFiles) {
         if (!backup.holdsFiles()) {
           throw new CommandException("the backup of " + date + " holds no files");
@@ -125,6 +144,11 @@ public final class RestoreCommand extends Subcommand {
         err()
             .println(
                 "It holds no files or long output, so its tasks need their pool's file store.");
+      }
+      if (!backups.missingKeys().isEmpty()) {
+        throw new CommandException(
+            "the peers lack the pool key %s, which sealed the secrets of restored tasks. Append it to every peer's key file before you resume, or those tasks fail"
+                .formatted(Text.printable(String.join(" and ", backups.missingKeys()))));
       }
       return OK;
     }
