@@ -32,6 +32,7 @@ public sealed interface OwnerMessage extends Message {
    * @param lender the lane for which it was last slowed, or a negative number
    * @param startedAtMs by its worker's wall clock; 0 if it has not started
    * @param timeLimitVersion that of the last {@link TimeLimit} that it was told
+   * @param vacated true if it has ended and given up its room, and only its outcome is to come
    */
   record Progress(
       TaskRef task,
@@ -45,7 +46,8 @@ public sealed interface OwnerMessage extends Message {
       int lender,
       long startedAtMs,
       Preemption preemption,
-      @Since(7) @Nullable Long timeLimitVersion) {
+      @Since(7) @Nullable Long timeLimitVersion,
+      @Since(8) @Nullable Boolean vacated) {
     public Progress usedAtMost(long mostMs) {
       return usedMs <= mostMs
           ? this
@@ -61,7 +63,8 @@ public sealed interface OwnerMessage extends Message {
               lender,
               startedAtMs,
               preemption,
-              timeLimitVersion);
+              timeLimitVersion,
+              vacated);
     }
   }
 

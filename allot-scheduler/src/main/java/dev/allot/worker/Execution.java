@@ -55,6 +55,9 @@ final class Execution implements Tenant {
   /** It has asked for its first allowance, and so may be lost in a crash. */
   boolean asked;
 
+  /** It is a gang's first member, and has vacated, so the others need not hold their room. */
+  boolean dismissesMates;
+
   /** Its signals' tickets follow this. Each process that recovers it begins far beyond the last. */
   long ticketBase;
 
@@ -500,7 +503,8 @@ final class Execution implements Tenant {
             lender,
             run == null ? 0 : run.startedAtMs,
             preemption(),
-            timeLimit == null ? null : Long.valueOf(timeLimit.version()));
+            timeLimit == null ? null : Long.valueOf(timeLimit.version()),
+            dismissesMates ? true : null);
     return told;
   }
 

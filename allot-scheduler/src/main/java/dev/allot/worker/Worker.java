@@ -615,6 +615,7 @@ public final class Worker {
   private void vacated(Execution execution) {
     if (room.has(execution)) {
       room.remove(execution);
+      execution.dismissesMates = execution.inGang() && router.view().level() >= 8;
       execution.setPaused(true);
       execution.run().setPaused(true);
       links.report(links.to(execution.shard), execution.progress());

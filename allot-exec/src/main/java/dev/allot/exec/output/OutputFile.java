@@ -2,6 +2,7 @@ package dev.allot.exec.output;
 
 import static dev.allot.api.OutputQuery.PIECE_BYTES;
 
+import dev.allot.api.Since;
 import dev.allot.env.Runner;
 import java.io.Closeable;
 import java.io.IOException;
@@ -136,6 +137,7 @@ public final class OutputFile implements Closeable {
   }
 
   /** Gives up the bytes before that offset, and those since any earlier gap. */
+  @Since(8)
   void skipTo(long offset) throws IOException {
     long from = hasGap() ? gapFrom : totalBytes;
     file.seek(GAP_AT);

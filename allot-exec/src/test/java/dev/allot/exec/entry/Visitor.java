@@ -48,7 +48,7 @@ public final class Visitor implements EnteredCommand.Listener {
     command.write(text.getBytes(UTF_8));
   }
 
-  void awaitOutput(String text) throws InterruptedException {
+  public void awaitOutput(String text) throws InterruptedException {
     TestRunner.await(() -> out.indexOf(text) >= 0);
   }
 

@@ -30,6 +30,9 @@ final class GangRoll {
   final SortedMap<Integer, Outcome> ended = new TreeMap<>();
   boolean evicted;
 
+  /** Its command has ended, and its outcome must wait, as for the file store. */
+  boolean firstHasVacated;
+
   /** It no longer waits for the heir of a member that was removed. */
   boolean givenUp;
 

@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Each member takes its slots, and asks for allowance. None gets any until all have asked.
  *   <li>The first, which alone runs the command, gets its part once all the others run.
- *   <li>When any member ends or is lost, the others are stopped.
+ *   <li>When any member ends or is lost, the others are stopped. A first member whose command has
+ *       finished ignores that, and goes on storing its files.
  *   <li>The claim closes when each has reported its end or is lost, with one outcome for all.
  * </ol>
  *
@@ -164,8 +165,11 @@ public final class Gangs {
             requireNonNullElse(meter.standing(claim.number()), new Standing(1, true, false)));
       }
     }
-    if (news.preemption() == Preemption.UNDER_WAY && !roll.evicted) {
-      roll.evicted = true;
+    boolean evicted = news.preemption() == Preemption.UNDER_WAY && !roll.evicted;
+    boolean vacated = rank == 0 && Boolean.TRUE.equals(news.vacated()) && !roll.firstHasVacated;
+    if (evicted || vacated) {
+      roll.evicted |= evicted;
+      roll.firstHasVacated |= vacated;
       review(claim);
     }
     boolean allAsked = roll.asked.cardinality() == gangOf(claim).size() && roll.ended.isEmpty();
@@ -190,7 +194,8 @@ public final class Gangs {
           news.lender(),
           news.startedAtMs(),
           news.preemption(),
-          news.timeLimitVersion());
+          news.timeLimitVersion(),
+          null);
     }
     // It may have run on while the first stood still, and must not be left without allowance.
     float speed = (float) meter.speed(claim.number());
@@ -206,6 +211,7 @@ public final class Gangs {
         news.lender(),
         0,
         news.preemption(),
+        null,
         null);
   }
 
@@ -290,6 +296,7 @@ public final class Gangs {
     boolean lost = !waits && !missing(claim).isEmpty();
     boolean firstIsOver =
         roll.ended.containsKey(0)
+            || roll.firstHasVacated
             || (lost && !isPresent(gang.getFirst()))
             || claim.state() == Claim.State.CANCELLED;
     boolean broken = lost || roll.evicted || !roll.ended.isEmpty();
@@ -312,7 +319,7 @@ public final class Gangs {
         successorOf(member).ifPresent(successor -> order(successor, claim, null));
       } else if (stage == GangRoll.Stage.ENDING) {
         // A cancel has its own order for the first.
-        if (rank > 0 || !claim.stopAsked()) {
+        if (rank > 0 || !(claim.stopAsked() || roll.firstHasVacated)) {
           order(member.worker(), claim, 0L);
         }
       } else if (stage == GangRoll.Stage.BROKEN && rank == 0) {

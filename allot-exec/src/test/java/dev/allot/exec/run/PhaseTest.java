@@ -1,0 +1,181 @@
+package dev.allot.exec.run;
+
+import static dev.allot.exec.TestRunner.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.JobInput;
+import dev.allot.api.TaskSignal;
+import dev.allot.env.Runner;
+import dev.allot.exec.RunnerCase;
+import dev.allot.exec.TestRunner;
+import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.entry.Visitor;
+import dev.allot.exec.linux.UnixAccount;
+import dev.allot.spec.FileSpec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every order in every phase of a real run. `PhaseStoriesTest` has the worker's side. */
+class PhaseTest extends RunnerCase {
+  private final Store store = new Store();
+
+  enum Order {
+    TERMINATE,
+    KILL,
+    ABANDON,
+    FREEZE,
+    OUTAGE_OF_THE_STORE
+  }
+
+  @BeforeEach
+  void useStore() {
+    peer.runner.useFileStore(store);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PREPARING, TERMINATE,           143, true,",
+    "PREPARING, KILL,                137, true,",
+    "PREPARING, ABANDON,             137, true,",
+    "PREPARING, FREEZE,              0,   false, set",
+    "RUNNING,   TERMINATE,           0,   true,  set",
+    "RUNNING,   KILL,                137, true,",
+    "RUNNING,   ABANDON,             137, true,",
+    "RUNNING,   FREEZE,              0,   false, set",
+    "RUNNING,   OUTAGE_OF_THE_STORE, 0,   false, set",
+    "STOPPING,  TERMINATE,           0,   true,  set",
+    "STOPPING,  KILL,                137, true,",
+    "STOPPING,  ABANDON,             137, true,",
+    "STOPPING,  FREEZE,              0,   true,  set",
+    "STOPPING,  OUTAGE_OF_THE_STORE, 0,   true,  set",
+    "ENDED,     TERMINATE,           0,   false, set",
+    "ENDED,     KILL,                0,   false, set",
+    "ENDED,     ABANDON,             126, true,",
+    "ENDED,     FREEZE,              0,   false, set",
+    "ENDED,     OUTAGE_OF_THE_STORE, 0,   false, set",
+  })
+  void onlyAnOrderThatFindsProcessesVoidsTheirWork(
+      Runner.Phase phase, Order order, int code, boolean killed, @Nullable String files)
+      throws Exception {
+    String script =
+        "trap 'echo term' TERM; trap 'exit 0' USR1; echo ready; while :; do sleep 0.01; done 2>&-";
+    TestRunner.Started task =
+        peer.start(
+            TestRunner.shell("a", script).toBuilder()
+                .inputFrom(List.of(JobInput.of("earlier")))
+                .collect(List.of("*"))
+                .build());
+    Runner.Run run = task.run();
+    var vacated = new CompletableFuture<Boolean>();
+    run.whenVacated(() -> vacated.complete(true));
+    advance(task, Runner.Phase.PREPARING, phase);
+
+    switch (order) {
+      case TERMINATE -> run.terminate();
+      case KILL -> run.kill();
+      case ABANDON -> run.abandon();
+      case FREEZE -> {
+        run.freeze();
+        run.thaw();
+      }
+      case OUTAGE_OF_THE_STORE -> store.reachable = false;
+    }
+    if (files != null) {
+      if (order == Order.TERMINATE && phase == Runner.Phase.RUNNING) {
+        await(() -> peer.printed(task).contains("term"));
+      }
+      advance(task, phase, Runner.Phase.ENDED);
+      await(() -> store.reachable || vacated.isDone());
+      // Longer than it takes to notice an order.
+      Thread.sleep(phase == Runner.Phase.ENDED ? 200 : 0);
+      store.stored.complete(new FileSupply.Stored("set", null, List.of(), List.of()));
+    }
+
+    Runner.Exit exit = task.exit().join();
+    assertThat(List.of(exit.code(), exit.killed())).containsExactly(code, killed);
+    assertThat(run.collected()).isEqualTo(files);
+    assertThat(run.phase()).isEqualTo(Runner.Phase.ENDED);
+    assertThat(vacated.isDone()).isEqualTo(order == Order.OUTAGE_OF_THE_STORE);
+  }
+
+  private void advance(TestRunner.Started task, Runner.Phase from, Runner.Phase to)
+      throws InterruptedException {
+    if (from == Runner.Phase.PREPARING) {
+      await(() -> store.fetching);
+      assertThat(task.run().phase()).isEqualTo(Runner.Phase.PREPARING);
+    }
+    if (from == Runner.Phase.PREPARING && to != from) {
+      store.fetched.complete(0L);
+      await(() -> peer.printed(task).contains("ready"));
+      assertThat(task.run().phase()).isEqualTo(Runner.Phase.RUNNING);
+    }
+    if (to == Runner.Phase.STOPPING) {
+      task.run().terminate();
+      await(() -> peer.printed(task).contains("term"));
+    }
+    if (to == Runner.Phase.ENDED && to != from) {
+      task.run().signal(new TaskSignal("USR1", null));
+      await(() -> store.collecting);
+      assertThat(task.run().phase()).isEqualTo(Runner.Phase.ENDED);
+    }
+  }
+
+  @Test
+  void anEnteredCommandHasTheGracePeriodThoughTheTasksOwnProcessesHaveEnded() throws Exception {
+    TestRunner.Started task = peer.start(TestRunner.shell("a", "exec sleep 600"));
+    String loop = "; echo ready; while :; do sleep 0.01; done";
+    Visitor saving = Visitor.sh(peer, task, "trap 'sleep 0.3; echo saved; exit' TERM" + loop);
+    Visitor stubborn = Visitor.sh(peer, task, "trap '' TERM" + loop);
+    saving.awaitOutput("ready");
+    stubborn.awaitOutput("ready");
+
+    task.run().terminate();
+
+    assertThat(saving.end.join().out()).endsWith("saved\n");
+    assertThat(task.run().phase()).isEqualTo(Runner.Phase.RUNNING);
+    task.run().kill();
+    assertThat(task.exit().join().killed()).isTrue();
+    assertThat(stubborn.end.join().code()).isNotZero();
+  }
+
+  private static final class Store implements FileSupply {
+    final CompletableFuture<Long> fetched = new CompletableFuture<>();
+    final CompletableFuture<Stored> stored = new CompletableFuture<>();
+    volatile boolean reachable = true;
+    volatile boolean fetching;
+    volatile boolean collecting;
+
+    @Override
+    public boolean reachable() {
+      return reachable;
+    }
+
+    @Override
+    public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
+      assertThat(into.toFile().mkdir()).isTrue();
+      fetching = true;
+      return new Fetch() {
+        @Override
+        public Future<Long> bytes() {
+          return fetched;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait) {
+      collecting = true;
+      return stored;
+    }
+  }
+}
