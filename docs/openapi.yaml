@@ -840,7 +840,7 @@ paths:
   /v1/recover:
     post:
       operationId: recover
-      summary: Say what a forced recovery could lose and, if confirmed, force it.
+      summary: Say what a forced recovery could lose and, if confirmed, force it. A peer that is cut off takes only the pool key for it.
       requestBody:
         required: true
         content:
@@ -1543,7 +1543,7 @@ components:
         position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}
     FirstSender:
       type: object
-      description: Who sent the task that this one repeats. The pool shows it in a task's `request`. Sent back with the admin token, it makes the task run as that sender. Any other token must have the same account.
+      description: Who sent the task that this one repeats. The pool shows it in a task's `request`. Sent back with the admin token, it makes the task run as that sender. Any other token must have the same account, and becomes the sender unless the task has sealed values that it could not read.
       required: [name]
       properties:
         name: {type: string, description: The token's name.}
@@ -1767,7 +1767,7 @@ components:
         account: {type: string, description: The Unix account that its tasks run under. Inherited in the same way.}
         preemptible: {type: boolean, description: "If true, its tasks may be evicted while it borrows. Lanes under it inherit this, unless they have their own."}
         file_quota: {type: string, description: "The most that it keeps in the file store, such as 2T. Each lane under it inherits this. By default 100G."}
-        jobs_may_submit: {type: boolean, description: "Whether a Slurm job's token works in the job's whole lane. Each lane under it inherits this. By default it does, except on a worker that joined by token."}
+        jobs_may_submit: {type: boolean, description: "Whether a Slurm job's token works in the job's whole lane. Each lane under it inherits this. By default it does, except if one of its machines joined by token."}
         lost_after: {type: string, description: "The longest that a task waits for its silent peer, such as 90s, or 0. Each lane under it inherits this. By default 5m."}
         suspend: {type: boolean, description: "If false, its tasks and those of all lanes under it are never slowed or suspended for another task. They may still borrow. A peer that loses contact still suspends them."}
         shards: {type: integer, description: "How many shards the lane has at least. It can only grow, to a multiple."}
@@ -2126,7 +2126,7 @@ components:
       properties:
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
         silent_peers:
-          description: The hosts of the members that did not confirm a token's end. While they are cut off, they take it for the few calls that show or mend that.
+          description: The hosts of the members that did not confirm a token's end. While they are cut off, they take it for the few calls that show that.
           type: array
           items: {type: string}
     NewAdminToken:

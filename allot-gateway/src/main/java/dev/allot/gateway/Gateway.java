@@ -53,6 +53,7 @@ import dev.allot.gateway.pool.WorkerCalls;
 import dev.allot.gateway.rerun.ChainRerunner;
 import dev.allot.gateway.rerun.RerunTerms;
 import dev.allot.gateway.rerun.Rerunner;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.gateway.submit.KeyConflicts;
 import dev.allot.gateway.submit.Submitter;
 import dev.allot.gateway.task.EntryCalls;
@@ -180,10 +181,7 @@ public final class Gateway {
   }
 
   public void submit(
-      TaskBatch batch,
-      @Nullable Sender caller,
-      Precondition condition,
-      Reply<List<Submission>> reply) {
+      TaskBatch batch, Caller caller, Precondition condition, Reply<List<Submission>> reply) {
     submitter.submit(batch, caller, null, condition, reply);
   }
 
@@ -304,7 +302,7 @@ public final class Gateway {
   public void rerunJob(
       JobRerun rerun,
       @Nullable String revision,
-      @Nullable Sender caller,
+      Caller caller,
       Precondition condition,
       Reply<RerunProgress> reply) {
     JobRevision seen = revision == null ? null : JobRevision.parse(revision);

@@ -39,6 +39,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.shard.audit.AuditFilter;
@@ -54,17 +55,17 @@ public interface PoolApi {
   void found(Lanes lanes, String adminTokenHash, int shards, Reply<Peers> reply);
 
   /**
-   * Fails as a whole, storing nothing, if any task is invalid. Here and below, a team's calls put
-   * their token's sender in the caller's place.
+   * Fails as a whole, storing nothing, if any task is invalid. Here and below, a team's calls
+   * narrow the caller to their token.
    */
-  void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply);
+  void submit(TaskBatch batch, @Nullable Caller caller, Reply<List<Submission>> reply);
 
   default void submit(List<TaskRequest> tasks, Reply<List<Submission>> reply) {
     submit(TaskBatch.of(tasks), null, reply);
   }
 
   /** The places of the tasks whose keys belong to different tasks. It stores nothing. */
-  void conflicts(List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply);
+  void conflicts(List<TaskRequest> tasks, @Nullable Caller caller, Reply<List<Integer>> reply);
 
   void task(String id, long waitMs, Reply<Task> reply);
 
@@ -156,10 +157,10 @@ public interface PoolApi {
   void rerunJob(
       JobRerun rerun,
       @Nullable String revision,
-      @Nullable Sender caller,
+      @Nullable Caller caller,
       Reply<RerunProgress> reply);
 
-  default void rerunJob(JobRerun rerun, @Nullable Sender caller, Reply<RerunProgress> reply) {
+  default void rerunJob(JobRerun rerun, @Nullable Caller caller, Reply<RerunProgress> reply) {
     rerunJob(rerun, null, caller, reply);
   }
 

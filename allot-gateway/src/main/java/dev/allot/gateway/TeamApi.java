@@ -1,6 +1,7 @@
 package dev.allot.gateway;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -46,6 +47,7 @@ import dev.allot.api.Usage;
 import dev.allot.api.Waits;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.Lane;
@@ -77,7 +79,7 @@ public final class TeamApi implements PoolApi {
   private final PoolApi pool;
   private final String subtree;
   private final boolean readOnly;
-  private final Sender sender;
+  private final @Nullable Sender sender;
   private final boolean suspended;
 
   private final @Nullable Holder holder;
@@ -86,8 +88,9 @@ public final class TeamApi implements PoolApi {
    * The running task whose token this is.
    *
    * @param confined the token works only for that task, and not in its whole lane
+   * @param visible the subtree of the token that it comes from
    */
-  private record Holder(Task task, boolean confined) {}
+  private record Holder(Task task, boolean confined, String visible) {}
 
   /** The empty subtree is the whole pool. */
   public TeamApi(PoolApi pool, String subtree, boolean readOnly, Sender sender) {
@@ -98,21 +101,32 @@ public final class TeamApi implements PoolApi {
     this(pool, subtree, readOnly, sender, suspended, null);
   }
 
-  /** What is left of a sender's rights for the token of one of its attempts. */
-  public static TeamApi ofAttempt(PoolApi senders, Task task, boolean confined) {
-    var holder = new Holder(task, confined);
-    if (!(senders instanceof TeamApi team)) {
-      return new TeamApi(senders, task.lane(), false, Sender.ADMIN, false, holder);
-    }
+  /**
+   * What is left of its source's rights for the token of an attempt. It acts as the task's sender,
+   * who after a rerun may be another than the source, and alone can enter the task and get it.
+   */
+  public static TeamApi ofAttempt(PoolApi source, Task task, boolean confined) {
+    TeamApi team =
+        source instanceof TeamApi own ? own : new TeamApi(source, "", false, Sender.ADMIN);
     checkArgument(team.covers(task.lane()));
-    return new TeamApi(team.pool, task.lane(), team.readOnly, team.sender, team.suspended, holder);
+    Sender sender =
+        task.submitter() == null
+            ? null
+            : new Sender(task.submitter(), requireNonNull(team.sender).account());
+    return new TeamApi(
+        team.pool,
+        task.lane(),
+        team.readOnly,
+        sender,
+        team.suspended,
+        new Holder(task, confined, team.subtree));
   }
 
   private TeamApi(
       PoolApi pool,
       String subtree,
       boolean readOnly,
-      Sender sender,
+      @Nullable Sender sender,
       boolean suspended,
       @Nullable Holder holder) {
     this.holder = holder;
@@ -136,23 +150,27 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, @Nullable Caller caller, Reply<List<Submission>> reply) {
     List<OpenPart> parts = batch.partsOrDefault();
     if (mayChange(reply)
         && allAllowed(batch.tasks(), reply)
         && IntStream.range(0, parts.size())
             .allMatch(i -> allowed(parts.get(i).lane(), "parts[" + i + "].lane", reply))) {
-      pool.submit(batch, sender, reply);
+      pool.submit(batch, narrowed(caller), reply);
     }
   }
 
   @Override
   public void conflicts(
-      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
+      List<TaskRequest> tasks, @Nullable Caller caller, Reply<List<Integer>> reply) {
     // Its answer would confirm a guess at a sealed value.
     if (mayChange(reply) && allAllowed(tasks, reply)) {
-      pool.conflicts(tasks, sender, reply);
+      pool.conflicts(tasks, narrowed(caller), reply);
     }
+  }
+
+  private Caller narrowed(@Nullable Caller caller) {
+    return Caller.orAnonymous(caller).narrowedTo(sender, holder == null ? subtree : holder.visible);
   }
 
   private boolean allAllowed(List<TaskRequest> tasks, Reply<?> reply) {
@@ -214,7 +232,9 @@ public final class TeamApi implements PoolApi {
     if (holder != null && !holder.task.id().equals(id)) {
       forbid(reply, "Authorization: a job's token can enter only its own task");
     } else if (mayChange(reply)) {
-      ifOwn(id, reply, _ -> pool.enter(id, request, sender, reply));
+      // Only a job's token has no sender, and its own task then admits only the admin.
+      Sender entrant = requireNonNullElse(sender, Sender.ADMIN);
+      ifOwn(id, reply, _ -> pool.enter(id, request, entrant, reply));
     }
   }
 
@@ -373,12 +393,12 @@ public final class TeamApi implements PoolApi {
   public void rerunJob(
       JobRerun rerun,
       @Nullable String revision,
-      @Nullable Sender caller,
+      @Nullable Caller caller,
       Reply<RerunProgress> reply) {
     if (holder != null) {
       forbid(reply, "Authorization: a job's token can run no job again");
     } else if (mayChange(reply) && allowed(rerun.lane(), "lane", reply)) {
-      pool.rerunJob(rerun, revision, sender, reply);
+      pool.rerunJob(rerun, revision, narrowed(caller), reply);
     }
   }
 

@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a Slurm job holds in place of its sender's token. It is good while the attempt runs and the
- * sender's token holds, and at most in the task's own lane. The pool stores none: it is sealed.
+ * token that sent or reran the task holds, and at most in the task's own lane. The pool stores
+ * none: it is sealed.
  *
- * @param senderHash the hex SHA-256 of the sender's token
+ * @param senderHash the hex SHA-256 of that token
  */
 public record AttemptToken(String task, int attempt, String senderHash, String lane) {
   public static final String VARIABLE = "ALLOT_TOKEN";
@@ -29,6 +30,20 @@ public record AttemptToken(String task, int attempt, String senderHash, String l
 
   public static String standInFor(String senderHash) {
     return STAND_IN + senderHash;
+  }
+
+  public static boolean isStandIn(String name, String value) {
+    return name.equals(VARIABLE) && value.startsWith(STAND_IN);
+  }
+
+  /** Every task passes this before it is stored, as a client or an earlier run wrote its hash. */
+  public static Map<String, String> dependingOn(String hash, Map<String, String> variables) {
+    if (!isStandIn(VARIABLE, variables.getOrDefault(VARIABLE, ""))) {
+      return variables;
+    }
+    Map<String, String> stored = new LinkedHashMap<>(variables);
+    stored.put(VARIABLE, standInFor(hash));
+    return stored;
   }
 
   /** The task as this attempt gets it: with its secrets open, and a token if it is to have one. */

@@ -47,6 +47,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerList;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
@@ -106,10 +107,12 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void submit(TaskBatch batch, @Nullable Sender caller, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, @Nullable Caller caller, Reply<List<Submission>> reply) {
     List<TaskRequest> tasks = batch.tasks();
     if (tasks.isEmpty() && !batch.partsOrDefault().isEmpty()) {
-      serve(reply, (gateway, once) -> gateway.submit(batch, caller, condition, once));
+      serve(
+          reply,
+          (gateway, once) -> gateway.submit(batch, Caller.orAnonymous(caller), condition, once));
       return;
     }
     Duties duties = present.get().duties();
@@ -124,7 +127,11 @@ final class PeerApi implements PoolApi {
                   .run(
                       reply,
                       why -> reply.ok(all(tasks, Submission.Status.UNKNOWN, why)),
-                      once -> duties.keeper.gateway().submit(batch, caller, condition, once)));
+                      once ->
+                          duties
+                              .keeper
+                              .gateway()
+                              .submit(batch, Caller.orAnonymous(caller), condition, once)));
     }
   }
 
@@ -180,8 +187,9 @@ final class PeerApi implements PoolApi {
 
   @Override
   public void conflicts(
-      List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
-    serve(reply, (gateway, once) -> gateway.conflicts.find(tasks, caller, once));
+      List<TaskRequest> tasks, @Nullable Caller caller, Reply<List<Integer>> reply) {
+    serve(
+        reply, (gateway, once) -> gateway.conflicts.find(tasks, Caller.orAnonymous(caller), once));
   }
 
   @Override
@@ -265,9 +273,12 @@ final class PeerApi implements PoolApi {
   public void rerunJob(
       JobRerun rerun,
       @Nullable String revision,
-      @Nullable Sender caller,
+      @Nullable Caller caller,
       Reply<RerunProgress> reply) {
-    serve(reply, (gateway, once) -> gateway.rerunJob(rerun, revision, caller, condition, once));
+    serve(
+        reply,
+        (gateway, once) ->
+            gateway.rerunJob(rerun, revision, Caller.orAnonymous(caller), condition, once));
   }
 
   @Override

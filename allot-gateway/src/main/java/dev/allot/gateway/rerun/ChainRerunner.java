@@ -15,7 +15,6 @@ import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobChanger;
-import dev.allot.gateway.submit.Senders;
 import dev.allot.gateway.task.TaskLister;
 import dev.allot.routing.Router;
 import dev.allot.shard.model.JobRef;
@@ -76,7 +75,7 @@ public final class ChainRerunner {
         request.cursor() == null
             ? new Cursor(null, null, null)
             : Rerunner.parse(request.cursor(), Cursor.class);
-    String visible = Senders.visibleTo(terms.caller(), request.lane(), router.view().poolConfig());
+    String visible = terms.caller().visible();
     Call call = new Call(first, visible, at, terms, reply);
     if (at.tasks() != null) {
       call.plan(at.tasks());

@@ -1,7 +1,7 @@
 package dev.allot.gateway.rerun;
 
-import dev.allot.api.Sender;
 import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
 import java.util.List;
@@ -14,10 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param ofFollower whether {@code seen} is of another job, which this one follows
  */
 public record RerunTerms(
-    @Nullable JobRevision seen,
-    @Nullable Sender caller,
-    Precondition condition,
-    boolean ofFollower) {
+    @Nullable JobRevision seen, Caller caller, Precondition condition, boolean ofFollower) {
   RerunTerms forFollower() {
     return new RerunTerms(seen, caller, condition, true);
   }

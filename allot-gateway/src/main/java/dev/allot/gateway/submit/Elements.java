@@ -11,7 +11,6 @@ import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
-import dev.allot.env.Sealer;
 import dev.allot.shard.model.NewTask;
 import dev.allot.spec.CommonPart;
 import dev.allot.spec.TaskDigest;
@@ -22,6 +21,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,9 +88,9 @@ final class Elements {
     return digest + Long.parseLong(requireNonNull(element.process().command()).getFirst());
   }
 
-  NewTask seal(NewTask element, Sealer sealer) {
+  NewTask seal(NewTask element, UnaryOperator<Map<String, String>> seal) {
     if (sealed == null && template.process().env() != null) {
-      sealed = sealer.seal(template.process().env());
+      sealed = seal.apply(template.process().env());
     }
     TaskSpec spec = element.spec();
     return element.sealedAs(spec.withVariables(_ -> requireNonNull(sealed)), digestOf(spec));

@@ -9,6 +9,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Countdown;
+import dev.allot.env.Sealer;
 import dev.allot.gateway.call.FreshViews;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tasks that would be refused as conflicts, and stores none. A submission takes the other
@@ -47,15 +47,16 @@ public final class KeyConflicts {
     this.fresh = fresh;
   }
 
-  public void find(List<TaskRequest> tasks, @Nullable Sender caller, Reply<List<Integer>> reply) {
+  public void find(List<TaskRequest> tasks, Caller caller, Reply<List<Integer>> reply) {
     TaskRules.checkCount(tasks.size());
-    // An older tree may lack the lane, or the shards to which it has spread.
+    // An older tree may lack the lane, or the shards to which it has spread. Of a sender only the
+    // account counts here, which no secret changes.
     fresh.then(
         reply,
         view ->
             find(
                 tasks,
-                Senders.of(tasks, caller, view.poolConfig()),
+                Senders.of(tasks, caller, view.poolConfig(), Sealer.NONE),
                 view.poolConfig().lanes(),
                 reply));
   }

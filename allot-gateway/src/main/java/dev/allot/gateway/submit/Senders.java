@@ -1,56 +1,66 @@
 package dev.allot.gateway.submit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Sealer;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneRules;
 import dev.allot.lane.LaneTree;
+import dev.allot.task.AttemptToken;
 import dev.allot.task.TaskRules;
 import dev.allot.view.PoolConfig;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a task that is run again under the account that it had. The admin's rerun counts as the
- * first sender's, and any other token must have that sender's account.
+ * first sender's, and any other token must have that sender's account. Its rerun counts as its own,
+ * unless entering that would show it secrets which it could not read in the first task.
  */
-public final class Senders {
+final class Senders {
   private Senders() {}
 
   /** The senders as which the tasks run. Throws {@link ApiException} if one may not. */
   static List<Optional<Sender>> of(
-      List<TaskRequest> tasks, @Nullable Sender caller, PoolConfig poolConfig) {
+      List<TaskRequest> tasks, Caller caller, PoolConfig poolConfig, Sealer sealer) {
     return IntStream.range(0, tasks.size())
-        .mapToObj(place -> Optional.ofNullable(of(tasks.get(place), caller, place, poolConfig)))
+        .mapToObj(
+            place -> Optional.ofNullable(of(tasks.get(place), caller, place, poolConfig, sealer)))
         .toList();
   }
 
-  /** The lane or group that a token can see, which has been allowed to use this lane. */
-  public static String visibleTo(@Nullable Sender sender, String used, PoolConfig poolConfig) {
-    if (sender == null || sender.equals(Sender.ADMIN)) {
-      return "";
+  /**
+   * The hash of the token on which the token of a sender's job depends, and whose account it has.
+   * It is empty if the admin reruns a job of an account whose token is gone.
+   */
+  static String sourceOf(@Nullable Sender sender, Caller caller, PoolConfig poolConfig) {
+    if (accountOf(sender).equals(accountOf(caller.sender()))) {
+      return caller.tokenHash();
     }
     return poolConfig.tokens().stream()
-        .filter(token -> token.name().equals(sender.name()))
-        .map(PoolConfig.TeamToken::lane)
-        .filter(lane -> Lane.within(used, lane))
+        .filter(token -> new Sender(token.name(), token.account()).equals(sender))
+        .map(PoolConfig.TeamToken::hash)
         .findFirst()
-        .orElse(used);
+        .orElse("");
   }
 
   private static @Nullable Sender of(
-      TaskRequest task, @Nullable Sender caller, int place, PoolConfig poolConfig) {
+      TaskRequest task, Caller caller, int place, PoolConfig poolConfig, Sealer sealer) {
     FirstSender first = task.firstSender();
 
     if (first == null) {
-      return caller;
+      return caller.sender();
     }
     String field = "tasks[" + place + "].first_sender: ";
     if (isLaterLane(task.lane(), first.lane(), poolConfig.lanes())) {
@@ -71,12 +81,13 @@ public final class Senders {
     if (!isPossible(first.name(), account)) {
       throw ApiException.invalid(field + "must be as the task's request shows it");
     }
-    if (Sender.ADMIN.equals(caller)) {
-      return first.name().isEmpty()
-          ? null
-          : new Sender(first.name(), account.isEmpty() ? null : account);
+    Sender owner =
+        first.name().isEmpty() ? null : new Sender(first.name(), Strings.emptyToNull(account));
+    if (caller.admin()) {
+      return owner;
     }
-    String own = caller == null ? "" : Strings.nullToEmpty(caller.account());
+    Sender sender = caller.sender();
+    String own = accountOf(sender);
     if (!account.equals(own)) {
       throw new ApiException(
           ApiError.Code.FORBIDDEN,
@@ -84,7 +95,25 @@ public final class Senders {
               + "the task ran under %s, and this token's tasks run under %s; its submitter or the admin can run it again"
                   .formatted(describe(account), describe(own)));
     }
-    return caller;
+    if (!caller.proven().test(place)
+        || (sender != null && sender.mayEnterTaskOf(owner))
+        || !holdsSecret(task, sealer)) {
+      return sender;
+    }
+    // The admin's tasks can have the pool owner's account, which no team may set to work.
+    return Sender.ADMIN.equals(owner) ? null : owner;
+  }
+
+  private static boolean holdsSecret(TaskRequest task, Sealer sealer) {
+    Map<String, String> variables =
+        Maps.filterEntries(
+            requireNonNullElse(task.env(), Map.<String, String>of()),
+            each -> !AttemptToken.isStandIn(each.getKey(), each.getValue()));
+    return !sealer.seal(variables).equals(variables);
+  }
+
+  private static String accountOf(@Nullable Sender sender) {
+    return sender == null ? "" : Strings.nullToEmpty(sender.account());
   }
 
   /** A new lane of the same name may be another team's, and has another identity. */

@@ -28,6 +28,7 @@ import dev.allot.shard.queue.Admitted;
 import dev.allot.shard.record.Opening;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
+import dev.allot.task.AttemptToken;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
 import dev.allot.view.PoolConfig;
@@ -41,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,7 @@ public final class Submitter {
    */
   public void submit(
       TaskBatch batch,
-      @Nullable Sender caller,
+      Caller caller,
       Opening.@Nullable Rerun rerun,
       Precondition condition,
       Reply<List<Submission>> reply) {
@@ -115,10 +117,10 @@ public final class Submitter {
     private final @Nullable Elements array;
     private final List<TaskRequest> tasks;
     private final List<Optional<Sender>> senders;
-    private final @Nullable Sender caller;
+    private final Caller caller;
     private final List<OpenPart> parts;
     private final Opening.@Nullable Rerun rerun;
-    private final String visible;
+
     private final Reply<List<Submission>> reply;
     private final Precondition condition;
     private final String window;
@@ -144,7 +146,7 @@ public final class Submitter {
     Sending(
         TaskBatch batch,
         @Nullable Elements array,
-        @Nullable Sender caller,
+        Caller caller,
         Opening.@Nullable Rerun rerun,
         Precondition condition,
         Reply<List<Submission>> reply) {
@@ -155,10 +157,9 @@ public final class Submitter {
       this.caller = caller;
       this.array = array;
       tasks = array == null ? batch.tasks() : array.tasks();
-      senders = Senders.of(tasks, caller, poolConfig);
+      senders = Senders.of(tasks, caller, poolConfig, context.sealer());
       parts = batch.partsOrDefault();
-      visible =
-          tasks.isEmpty() ? "" : Senders.visibleTo(caller, tasks.getFirst().lane(), poolConfig);
+
       window = tasks.isEmpty() ? "" : tasks.getFirst().lane();
       answers = new Submission[tasks.size()];
       items = new Item[tasks.size()];
@@ -245,7 +246,7 @@ public final class Submitter {
       }
       jobs = new RequestJobs(context.loop(), rpc, lanes, firstOrigin, rerun);
       parts.forEach(jobs::add);
-      UnsignedReruns.refuse(rpc, lanes, tasks, caller, () -> enter(0), this::failUnsent);
+      UnsignedReruns.refuse(rpc, lanes, tasks, caller.sender(), () -> enter(0), this::failUnsent);
     }
 
     private RequestJobs jobs() {
@@ -275,7 +276,8 @@ public final class Submitter {
         int rest = next;
         later(() -> enter(rest));
       } else if (tokenHolds(reply::fail)) {
-        jobs().open(visible, router.view().shards().count(), this::begin, this::failUnsent);
+        jobs()
+            .open(caller.visible(), router.view().shards().count(), this::begin, this::failUnsent);
       }
     }
 
@@ -404,7 +406,10 @@ public final class Submitter {
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
 
-      return array == null ? task.sealedBy(context.sealer()) : array.seal(task, context.sealer());
+      String source = Senders.sourceOf(task.spec().sender(), caller, router.view().poolConfig());
+      UnaryOperator<Map<String, String>> seal =
+          variables -> context.sealer().seal(AttemptToken.dependingOn(source, variables));
+      return array == null ? task.sealedBy(seal) : array.seal(task, seal);
     }
 
     private void add(Map<Integer, Piece> unsent, int shard, Item item) {

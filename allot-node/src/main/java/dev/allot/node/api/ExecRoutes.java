@@ -35,7 +35,7 @@ public final class ExecRoutes {
   }
 
   private CompletableFuture<ApiResponse> exec(ApiRequest request) {
-    ExecRequest command = request.json(ExecRequest.class);
+    ExecRequest command = request.pool().bearer().withheldFrom(request.json(ExecRequest.class));
     ApiRequest.required(command.command(), "command");
     if (!request.asksToUpgradeTo(ExecFrame.PROTOCOL)) {
       throw ApiException.invalid(

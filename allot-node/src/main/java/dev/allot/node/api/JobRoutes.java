@@ -10,8 +10,8 @@ import dev.allot.api.JobQuery;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.api.Sender;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.node.api.Revisions.Revision;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
@@ -123,8 +123,9 @@ final class JobRoutes {
     ApiRequest.required(rerun.lane(), "lane");
     ApiRequest.required(rerun.job(), "job");
     String revision = request.query(Revisions.PARAMETER);
+    Caller caller = request.pool().bearer().caller();
     return Revisions.whileCallerWaits(request)
-        .<RerunProgress>json((api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply));
+        .<RerunProgress>json((api, reply) -> api.rerunJob(rerun, revision, caller, reply));
   }
 
   private static Reply<List<Job>> asOnlyPage(Reply<JobPage> reply) {

@@ -95,7 +95,7 @@ final class PoolRoutes {
         Route.post("/v1/upgrade/finish", Access.ADMIN, PoolRoutes::finishUpgrade)
             .withQuery(Revisions.PARAMETER),
         Route.post("/v1/init", Access.OPERATOR, this::found).withQuery("shards"),
-        Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover).evenIfCutOff(),
+        Route.post("/v1/recover", Access.ADMIN, PoolRoutes::recover),
         Route.get("/v1/resume", Access.ADMIN, in -> in.pool().<Pause>largeJson(PoolApi::pause)),
         Route.post("/v1/resume", Access.ADMIN, PoolRoutes::resume).withQuery(Revisions.PARAMETER),
         Route.post("/v1/cordon", Access.ADMIN, in -> cordon(in, true))
@@ -108,7 +108,7 @@ final class PoolRoutes {
         Route.post("/v1/stop", Access.ADMIN, in -> planStops(in, StopRequest.Action.STOP)),
         Route.post(
             "/v1/stops/cancel", Access.ADMIN, in -> planStops(in, StopRequest.Action.CANCEL)),
-        Route.post("/v1/drain", Access.ADMIN, this::drain).evenIfCutOff().withQuery("within"));
+        Route.post("/v1/drain", Access.ADMIN, this::drain).withQuery("within"));
   }
 
   private static Lanes lanesOf(ApiRequest request) {

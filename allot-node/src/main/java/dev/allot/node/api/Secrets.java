@@ -98,11 +98,10 @@ final class Secrets {
    * Throws {@link ApiException}, naming the task's place, if it is not the task that was sealed.
    */
   TaskRequest open(TaskRequest request, int place) {
-    if (request.env() == null
-        || request.env().values().stream().noneMatch(value -> value.startsWith(PREFIX))) {
+    if (!isSealed(request)) {
       return request;
     }
-    Map<String, String> shape = new TreeMap<>(request.env());
+    Map<String, String> shape = new TreeMap<>(requireNonNull(request.env()));
     shape.replaceAll((_, value) -> value.startsWith(PREFIX) ? PREFIX : value);
     for (String poolSecret : poolSecrets.get()) {
       try {
@@ -117,6 +116,11 @@ final class Secrets {
             + "].env: a sealed value serves only the task that it came with, and this"
             + " one's first_sender, lane, command, input, files or variables differ, or the pool key"
             + " that sealed it has been retired; read the task again, or give the value itself");
+  }
+
+  static boolean isSealed(TaskRequest request) {
+    return request.env() != null
+        && request.env().values().stream().anyMatch(value -> value.startsWith(PREFIX));
   }
 
   private static Map<String, String> open(

@@ -12,17 +12,18 @@ import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.gateway.task.PageResults;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
+import dev.allot.node.http.Bearer;
 import dev.allot.node.http.PoolCalls;
 import dev.allot.node.http.Route;
 import dev.allot.task.TaskRules;
@@ -86,7 +87,9 @@ final class TaskRoutes {
             .withQuery("attempt", "stream", "offset", "wait", "reader", "ahead", "raw"));
   }
 
-  private TaskBatch batchOf(ApiRequest request) {
+  private record Sent(TaskBatch batch, Caller caller) {}
+
+  private Sent sentIn(ApiRequest request) {
     TaskBatch batch = request.json(TaskBatch.class);
     List<TaskRequest> tasks = ApiRequest.required(batch.tasks(), "tasks");
     TaskRules.checkCount(tasks.size());
@@ -103,17 +106,22 @@ final class TaskRoutes {
       ApiRequest.required(part.part(), "parts[" + i + "].part");
     }
 
-    return batch.withTasks(
+    Bearer bearer = request.pool().bearer();
+    List<TaskRequest> opened =
         IntStream.range(0, tasks.size())
             .mapToObj(i -> secrets.open(tasks.get(i), i))
-            .map(request.pool()::asStored)
+            .map(bearer::withheldFrom)
             .map(FileRoutes::withWaits)
-            .toList());
+            .toList();
+    return new Sent(
+        batch.withTasks(opened),
+        bearer.caller().proving(place -> Secrets.isSealed(tasks.get(place))));
   }
 
   private CompletableFuture<ApiResponse> submit(ApiRequest request) {
     flooded.check(request);
-    TaskBatch batch = batchOf(request);
+    Sent sent = sentIn(request);
+    TaskBatch batch = sent.batch();
     List<TaskRequest> tasks = batch.tasks();
     var begun = new AtomicBoolean();
     return files
@@ -127,7 +135,7 @@ final class TaskRoutes {
                     .<List<Submission>>change(
                         (api, reply) -> {
                           begun.set(true);
-                          api.submit(resolved, Sender.ADMIN, reply);
+                          api.submit(resolved, sent.caller(), reply);
                         }))
         .thenCompose(answers -> files.mendDuplicates(request, tasks, answers))
         .thenApply(
@@ -163,7 +171,8 @@ final class TaskRoutes {
 
   private CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
     int ok = HttpResponseStatus.OK.code();
-    TaskBatch asked = batchOf(request);
+    Sent sent = sentIn(request);
+    TaskBatch asked = sent.batch();
     if (asked.array() != null) {
       throw ApiException.invalid("array: only a submission takes one");
     }
@@ -174,7 +183,7 @@ final class TaskRoutes {
                 request
                     .pool()
                     .<List<Integer>>call(
-                        (api, reply) -> api.conflicts(batch.tasks(), Sender.ADMIN, reply)))
+                        (api, reply) -> api.conflicts(batch.tasks(), sent.caller(), reply)))
         .thenApply(places -> ApiResponse.json(ok, new Conflicts(places), places.size()));
   }
 

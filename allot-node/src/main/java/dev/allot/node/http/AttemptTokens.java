@@ -3,12 +3,9 @@ package dev.allot.node.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import dev.allot.api.ApiError;
 import dev.allot.api.Reply;
 import dev.allot.api.Task;
-import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.env.Sealer;
 import dev.allot.gateway.PoolApi;
@@ -17,22 +14,15 @@ import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.task.AttemptToken;
 import dev.allot.view.View;
-import java.time.Duration;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gives Slurm jobs the tokens of their attempts, and recognises those. */
+/** Recognises the tokens that Slurm jobs get for their attempts. */
 public final class AttemptTokens {
-  /** For so long, the word of a task's shard holds that the attempt runs. */
-  private static final Duration FRESH = Duration.ofSeconds(5);
-
   private final Sealer sealer;
   private final Supplier<@Nullable View> views;
-  private final Cache<AttemptToken, Task> running =
-      CacheBuilder.newBuilder().maximumSize(10_000).expireAfterWrite(FRESH).build();
 
   public AttemptTokens(Sealer sealer, Supplier<@Nullable View> views) {
     this.sealer = sealer;
@@ -41,19 +31,6 @@ public final class AttemptTokens {
 
   @Nullable AttemptToken of(String bearer) {
     return AttemptToken.of(bearer, sealer);
-  }
-
-  /** {@code sbatch} of any release puts its caller's token into the job. This takes it out. */
-  TaskRequest withoutToken(TaskRequest task, String bearer, String senderHash) {
-    if (task.env() == null
-        || !bearer.equals(task.env().get(AttemptToken.VARIABLE))
-        || task.tags() == null
-        || task.tags().keySet().stream().noneMatch(tag -> tag.startsWith("slurm."))) {
-      return task;
-    }
-    Map<String, String> env = new LinkedHashMap<>(task.env());
-    env.put(AttemptToken.VARIABLE, AttemptToken.standInFor(senderHash));
-    return task.toBuilder().env(env).build();
   }
 
   /** Narrows what its sender may do to what the attempt may. Call it on the loop. */
@@ -74,17 +51,15 @@ public final class AttemptTokens {
     View view = views.get();
     LaneTree lanes = view == null ? LaneTree.empty() : view.poolConfig().lanes();
     Lane lane = lanes.leaf(task.lane());
-    var worker = new PeerId(HexFormat.fromHexDigitsToLong(requireNonNull(task.peers()).getLast()));
-    return lane != null
-        && requireNonNullElse(lanes.jobsMaySubmit(lane.id()), !worker.joinedByToken());
+    List<String> machines =
+        requireNonNullElse(task.members(), List.of(requireNonNull(task.peers()).getLast()));
+    boolean allHaveTheKey =
+        machines.stream()
+            .noneMatch(id -> new PeerId(HexFormat.fromHexDigitsToLong(id)).joinedByToken());
+    return lane != null && requireNonNullElse(lanes.jobsMaySubmit(lane.id()), allHaveTheKey);
   }
 
   private void ifRunning(AttemptToken token, PoolApi pool, Reply<Task> reply) {
-    Task known = running.getIfPresent(token);
-    if (known != null) {
-      reply.ok(known);
-      return;
-    }
     var over =
         new ApiError(
             ApiError.Code.UNAUTHORIZED,
@@ -98,7 +73,7 @@ public final class AttemptTokens {
               if (task.state() == Task.State.RUNNING
                   && task.attempts() == token.attempt()
                   && task.lane().equals(token.lane())) {
-                running.put(token, task);
+
                 reply.ok(task);
               } else {
                 reply.fail(over);

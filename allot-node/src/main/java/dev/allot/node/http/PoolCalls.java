@@ -2,7 +2,6 @@ package dev.allot.node.http;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Reply;
-import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -13,7 +12,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /**
  * Carries a call from an HTTP thread to the protocol loop, and its outcome back. A token may end at
@@ -29,19 +27,15 @@ public final class PoolCalls {
   private final PoolApi api;
   private final Judge judge;
   private final BooleanSupplier callerWaits;
-  private final UnaryOperator<TaskRequest> asStored;
+  private final Bearer bearer;
 
   public PoolCalls(Executor loop, PoolApi api) {
-    this(loop, api, (pool, allowed) -> allowed.ok(pool), () -> true, UnaryOperator.identity());
+    this(loop, api, (pool, allowed) -> allowed.ok(pool), () -> true, Bearer.NONE);
   }
 
   private PoolCalls(
-      Executor loop,
-      PoolApi api,
-      Judge judge,
-      BooleanSupplier callerWaits,
-      UnaryOperator<TaskRequest> asStored) {
-    this.asStored = asStored;
+      Executor loop, PoolApi api, Judge judge, BooleanSupplier callerWaits, Bearer bearer) {
+    this.bearer = bearer;
     this.callerWaits = callerWaits;
     this.loop = loop;
     this.api = api;
@@ -49,20 +43,19 @@ public final class PoolCalls {
   }
 
   PoolCalls judgedBy(Judge other) {
-    return new PoolCalls(loop, api, other, callerWaits, asStored);
+    return new PoolCalls(loop, api, other, callerWaits, bearer);
   }
 
   PoolCalls calledBy(BooleanSupplier stillWaits) {
-    return new PoolCalls(loop, api, judge, stillWaits, asStored);
+    return new PoolCalls(loop, api, judge, stillWaits, bearer);
   }
 
-  PoolCalls submittingBy(UnaryOperator<TaskRequest> change) {
-    return new PoolCalls(loop, api, judge, callerWaits, change);
+  PoolCalls withBearer(Bearer other) {
+    return new PoolCalls(loop, api, judge, callerWaits, other);
   }
 
-  /** The task without the caller's own token, if it is to get that of its attempt. */
-  public TaskRequest asStored(TaskRequest task) {
-    return asStored.apply(task);
+  public Bearer bearer() {
+    return bearer;
   }
 
   /** False once the caller has hung up. */

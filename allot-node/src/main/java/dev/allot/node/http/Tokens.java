@@ -35,7 +35,7 @@ public final class Tokens {
   private static final ApiError CUT_OFF =
       new ApiError(
           ApiError.Code.UNAVAILABLE,
-          "this peer is cut off from most of the pool, so it cannot tell whether the token still holds; try another peer, or see `allot status`");
+          "this peer is cut off from most of the pool, so it cannot tell whether the token still holds; try another peer, or see `allot status`. An operator can give the pool key with --key");
 
   private final PoolCalls pool;
   private final BooleanSupplier cutOff;
@@ -110,7 +110,7 @@ public final class Tokens {
                             : Reply.of(
                                 senders -> attempts.admit(attempt, api, senders, allowed),
                                 allowed::fail)))
-            .submittingBy(task -> attempts.withoutToken(task, bearer, given));
+            .withBearer(new Bearer(bearer, given));
     if (isOperator(given)) {
       return CompletableFuture.completedFuture(calls);
     }

@@ -47,6 +47,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.TeamApi;
 import dev.allot.gateway.lane.Precondition;
 import dev.allot.gateway.pool.PeerReadings;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.gateway.task.EntryCalls;
 import dev.allot.lane.FileLane;
 import dev.allot.lane.LaneTree;
@@ -128,7 +129,7 @@ final class CannedPool implements PoolApi {
 
   /** A task's key names the outcome that it gets; "slow" gets none. */
   @Override
-  public void submit(TaskBatch batch, Sender caller, Reply<List<Submission>> reply) {
+  public void submit(TaskBatch batch, Caller caller, Reply<List<Submission>> reply) {
     List<TaskRequest> tasks = batch.tasks();
     asked.add(tasks);
     if (tasks.stream().noneMatch(task -> "slow".equals(task.key()))) {
@@ -323,7 +324,7 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void conflicts(List<TaskRequest> tasks, Sender caller, Reply<List<Integer>> reply) {
+  public void conflicts(List<TaskRequest> tasks, Caller caller, Reply<List<Integer>> reply) {
     reply.ok(List.of(0));
   }
 
@@ -399,7 +400,7 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void rerunJob(JobRerun rerun, String revision, Sender caller, Reply<RerunProgress> reply) {
+  public void rerunJob(JobRerun rerun, String revision, Caller caller, Reply<RerunProgress> reply) {
     revisions.add(String.valueOf(revision));
     asked.add(rerun);
     reply.ok(new RerunProgress("j.rerun-1", 1, "next"));

@@ -262,6 +262,9 @@ class HttpApiTest {
       assertThat(server.send("GET", path, ADMIN, "").body()).doesNotContain("cut off");
       assertThat(server.send("GET", path, team, "").body()).contains("cut off");
     }
+    for (String change : List.of("/v1/recover", "/v1/drain")) {
+      assertThat(server.send("POST", change, ADMIN, "{}").body()).contains("cut off", "--key");
+    }
   }
 
   @Test

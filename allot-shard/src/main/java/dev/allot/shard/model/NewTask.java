@@ -4,14 +4,15 @@ import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Built;
 import dev.allot.api.Since;
-import dev.allot.env.Sealer;
 import dev.allot.lane.LaneTree;
 import dev.allot.spec.CommonRun;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +82,8 @@ public record NewTask(
     return openDigest != null ? openDigest : TaskDigest.of(spec);
   }
 
-  public NewTask sealedBy(Sealer sealer) {
-    TaskSpec sealed = spec.withVariables(sealer::seal);
+  public NewTask sealedBy(UnaryOperator<Map<String, String>> seal) {
+    TaskSpec sealed = spec.withVariables(seal);
     return Objects.equals(sealed.process().env(), spec.process().env())
         ? this
         : sealedAs(sealed, digest());

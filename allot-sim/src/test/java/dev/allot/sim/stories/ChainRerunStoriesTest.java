@@ -13,10 +13,10 @@ import dev.allot.api.Job;
 import dev.allot.api.JobRerun;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +91,7 @@ class ChainRerunStoriesTest {
 
     for (SimulatedHost host : stage.pool.hosts().subList(1, 8)) {
       host.<RerunProgress>call(
-          (api, reply) -> api.rerunJob(request("top", 300_000), Sender.ADMIN, reply),
+          (api, reply) -> api.rerunJob(request("top", 300_000), Caller.ADMIN, reply),
           Reply.of(_ -> {}, _ -> {}));
       stage.world.runForMs(15L * host.machine().index());
       if (split) {

@@ -10,7 +10,6 @@ import dev.allot.api.FirstSender;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
 import dev.allot.api.ResultPage;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
@@ -18,6 +17,7 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Release;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.Caller;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,7 +63,7 @@ class FormatTest {
             .firstSender(new FirstSender("ci", null, null))
             .build();
 
-    String id = stage.submit(List.of(again), Sender.ADMIN).getFirst();
+    String id = stage.submit(List.of(again), Caller.ADMIN).getFirst();
     assertThat(stage.task(id).submitter()).isEqualTo("ci");
   }
 

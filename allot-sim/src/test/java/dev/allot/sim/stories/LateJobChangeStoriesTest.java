@@ -15,7 +15,6 @@ import dev.allot.api.JobClose;
 import dev.allot.api.JobRerun;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
-import dev.allot.api.Sender;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
@@ -23,6 +22,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.lane.Precondition;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
 import dev.allot.shard.audit.AuditFilter;
@@ -223,7 +223,7 @@ class LateJobChangeStoriesTest {
     String revision = stage.call((api, reply) -> api.jobRevision("a", "slow", reply));
     JobRerun rerun = new JobRerun("a", "slow", null, null, null, null).withFollowers();
     BiConsumer<PoolApi, Reply<List<Job>>> call =
-        (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of()));
+        (api, reply) -> api.rerunJob(rerun, revision, Caller.ADMIN, reply.mapping(_ -> List.of()));
     stage.call(call);
     stage.world.runForMs(1_000);
     stage.rerun(
@@ -256,12 +256,12 @@ class LateJobChangeStoriesTest {
     PipelineStage.cancel(stage, "link");
 
     assertOvertaken(
-        (api, reply) -> api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of())));
+        (api, reply) -> api.rerunJob(rerun, revision, Caller.ADMIN, reply.mapping(_ -> List.of())));
     assertThat(stage.jobs("link.rerun-1")).isEmpty();
 
     String anew = stage.call((api, reply) -> api.jobRevision("a", "slow", reply));
     stage.<List<Job>>call(
-        (api, reply) -> api.rerunJob(rerun, anew, Sender.ADMIN, reply.mapping(_ -> List.of())));
+        (api, reply) -> api.rerunJob(rerun, anew, Caller.ADMIN, reply.mapping(_ -> List.of())));
     assertThat(stage.jobs("link.rerun-1")).hasSize(1);
   }
 
@@ -290,7 +290,7 @@ class LateJobChangeStoriesTest {
     thrice(
         revision ->
             (api, reply) ->
-                api.rerunJob(rerun, revision, Sender.ADMIN, reply.mapping(_ -> List.of())));
+                api.rerunJob(rerun, revision, Caller.ADMIN, reply.mapping(_ -> List.of())));
 
     assertThat(logged())
         .containsExactly(

@@ -15,12 +15,12 @@ import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.sim.pool.SimulatedHost;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +84,7 @@ class RerunStoriesTest {
     SimulatedHost first = stage.pool.host(1);
 
     first.<RerunProgress>call(
-        (api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply), Reply.of(_ -> {}, _ -> {}));
+        (api, reply) -> api.rerunJob(rerun, Caller.ADMIN, reply), Reply.of(_ -> {}, _ -> {}));
     stage.world.runUntil(() -> !stage.runs(_ -> true).isEmpty(), 10_000);
     first.machine().crash();
     stage.pool.start(first);
@@ -110,7 +110,7 @@ class RerunStoriesTest {
     pause(false);
     SimulatedHost first = stage.pool.host(1);
     first.<RerunProgress>call(
-        (api, reply) -> api.rerunJob(all, Sender.ADMIN, reply), Reply.of(_ -> {}, _ -> {}));
+        (api, reply) -> api.rerunJob(all, Caller.ADMIN, reply), Reply.of(_ -> {}, _ -> {}));
     stage.world.runUntil(() -> stage.runs(_ -> true).size() > 1, 10_000);
     first.machine().crash();
     stage.pool.start(first);
@@ -153,7 +153,7 @@ class RerunStoriesTest {
     Stage.assertFails(
         () ->
             stage.<RerunProgress>as(
-                "bob", (api, reply) -> api.rerunJob(renamed, Sender.ADMIN, reply)),
+                "bob", (api, reply) -> api.rerunJob(renamed, Caller.ADMIN, reply)),
         ApiError.Code.FORBIDDEN);
     assertThat(stage.jobs("again")).isEmpty();
     stage.rerun(renamed);

@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.ApiError;
 import dev.allot.api.FirstSender;
 import dev.allot.api.Revocation;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
+import dev.allot.gateway.submit.Caller;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,7 +37,7 @@ class ResendStoriesTest {
     TaskRequest teams = cancelledTaskOf("team");
     stage.<Revocation>call((api, reply) -> api.revokeToken("ann", reply));
 
-    stage.submit(List.of(anns.withKey("again1"), teams.withKey("again2")), Sender.ADMIN);
+    stage.submit(List.of(anns.withKey("again1"), teams.withKey("again2")), Caller.ADMIN);
     stage.world.runForMs(2_000);
 
     assertThat(stage.runs(run -> requireNonNull(run.request().key()).startsWith("again")))
@@ -68,7 +68,7 @@ class ResendStoriesTest {
     stage.addToken(new Token("ann", "a", null));
 
     assertFails(() -> send("team", old), ApiError.Code.FORBIDDEN);
-    assertFails(() -> stage.submit(List.of(old), Sender.ADMIN), ApiError.Code.FORBIDDEN);
+    assertFails(() -> stage.submit(List.of(old), Caller.ADMIN), ApiError.Code.FORBIDDEN);
   }
 
   @Test
@@ -79,11 +79,11 @@ class ResendStoriesTest {
     stage.forceLanes(Map.of("b", lane(1)));
     stage.forceLanes(Map.of("a", lane(1), "b", lane(1), "c", lane(1)));
 
-    assertFails(() -> stage.submit(List.of(again), Sender.ADMIN), ApiError.Code.FORBIDDEN);
-    assertFails(() -> stage.submit(List.of(old), Sender.ADMIN), ApiError.Code.FORBIDDEN);
-    assertThat(stage.submit(List.of(again.toBuilder().lane("c").build()), Sender.ADMIN)).hasSize(1);
+    assertFails(() -> stage.submit(List.of(again), Caller.ADMIN), ApiError.Code.FORBIDDEN);
+    assertFails(() -> stage.submit(List.of(old), Caller.ADMIN), ApiError.Code.FORBIDDEN);
+    assertThat(stage.submit(List.of(again.toBuilder().lane("c").build()), Caller.ADMIN)).hasSize(1);
     FirstSender ofToday = new FirstSender("(admin)", null, FirstSender.PRESENT_LANE);
-    assertThat(stage.submit(List.of(old.toBuilder().firstSender(ofToday).build()), Sender.ADMIN))
+    assertThat(stage.submit(List.of(old.toBuilder().firstSender(ofToday).build()), Caller.ADMIN))
         .hasSize(1);
   }
 

@@ -11,6 +11,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.testkit.Commands;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
@@ -175,7 +176,7 @@ class SickWorkerStoriesTest {
       for (int i = 0; i < 100; i++) {
         tasks.add(TaskRequest.command("org/team/" + person, person + i, List.of("false")));
       }
-      ids.addAll(stage.submit(tasks, new Sender(person, null)));
+      ids.addAll(stage.submit(tasks, Caller.ADMIN.narrowedTo(new Sender(person, null), "")));
       tasks.clear();
     }
     stage.world.runForMs(5_000);
@@ -195,7 +196,9 @@ class SickWorkerStoriesTest {
     for (int i = 0; i < 300; i++) {
       String team = List.of("a", "b", "c").get(i % 3);
       var task = TaskRequest.builder("org/" + team).job("j" + i).key("k" + i);
-      stage.submit(List.of(task.command(List.of("sleep", "60")).build()), new Sender(team, null));
+      stage.submit(
+          List.of(task.command(List.of("sleep", "60")).build()),
+          Caller.ADMIN.narrowedTo(new Sender(team, null), ""));
     }
     stage.world.runForMs(5_000);
 

@@ -18,7 +18,6 @@ import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.RerunProgress;
 import dev.allot.api.Result;
-import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -27,6 +26,7 @@ import dev.allot.api.Token;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.gateway.PoolApi;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.lane.Lane;
 import dev.allot.peer.Peer;
 import dev.allot.sim.check.PauseCheck;
@@ -193,7 +193,7 @@ final class Stage implements Observer {
     return submit(tasks, null);
   }
 
-  List<String> submit(List<TaskRequest> tasks, @Nullable Sender caller) {
+  List<String> submit(List<TaskRequest> tasks, @Nullable Caller caller) {
     List<Submission> answers = call((api, reply) -> api.submit(TaskBatch.of(tasks), caller, reply));
     assertThat(answers).allMatch(answer -> answer.status() == Submission.Status.ACCEPTED);
     return answers.stream().map(answer -> requireNonNull(answer.id())).toList();
@@ -273,7 +273,7 @@ final class Stage implements Observer {
   }
 
   RerunProgress rerun(JobRerun rerun) {
-    RerunProgress done = call((api, reply) -> api.rerunJob(rerun, Sender.ADMIN, reply));
+    RerunProgress done = call((api, reply) -> api.rerunJob(rerun, Caller.ADMIN, reply));
     return done.next() == null ? done : rerun(rerun.from(done.next()));
   }
 

@@ -8,6 +8,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.Lanes;
 import dev.allot.api.Sender;
 import dev.allot.api.TaskRequest;
+import dev.allot.gateway.submit.Caller;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,12 +53,16 @@ class TeamBordersStoriesTest {
 
   @Test
   void aRerunThatNamesNoFirstSenderDoesNotRunAsItsCaller() {
-    String id = stage.submit(List.of(failing("j").build()), new Sender("ann", null)).getFirst();
+    String id =
+        stage
+            .submit(
+                List.of(failing("j").build()), Caller.ADMIN.narrowedTo(new Sender("ann", null), ""))
+            .getFirst();
     stage.world.runForMs(2_000);
     TaskRequest again = failing("again").key("again:" + id).build();
 
-    Stage.assertFails(() -> stage.submit(List.of(again), Sender.ADMIN), ApiError.Code.FORBIDDEN);
-    assertThat(stage.submit(List.of(sleep("grid", 1).key("grid:" + id).build()), Sender.ADMIN))
+    Stage.assertFails(() -> stage.submit(List.of(again), Caller.ADMIN), ApiError.Code.FORBIDDEN);
+    assertThat(stage.submit(List.of(sleep("grid", 1).key("grid:" + id).build()), Caller.ADMIN))
         .hasSize(1);
   }
 }
