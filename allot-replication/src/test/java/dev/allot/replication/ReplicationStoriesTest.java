@@ -130,7 +130,7 @@ class ReplicationStoriesTest {
   @Test
   void writesSurviveTheLossOfBothWholeReplicasDuringACopy() {
     ReplicationRig rig = ReplicationRig.founded(8, 1);
-    rig.addBacklog(0, 50_000);
+    rig.addBacklog(0, 500_000);
     List<Machine> first = rig.machinesOf(0);
     first.subList(2, 4).forEach(rig::kill);
     int before = rig.history(0).committedDepth();

@@ -93,6 +93,8 @@ class ForeignStoreStoriesTest {
     String disk = stage.call(PoolApi::peers).gone().getFirst().disk();
     stage.<Boolean>call((api, reply) -> api.forget(disk, reply));
     stage.world.runForMs(10_000);
+    Disasters.resume(stage);
+    stage.world.runForMs(2_000);
   }
 
   private static DiskImage storeOfAnOlderPool(boolean withItsName) {

@@ -80,17 +80,25 @@ class OldJobStoriesTest {
 
   @Test
   void aNewTaskOfAnOldJobKeepsItsIdThroughARestart() {
-    String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
+    String id =
+        stage
+            .submit(
+                List.of(inJob(stage.jobs("report").getFirst().lane(), "report").withKey("later")))
+            .getFirst();
 
     stage.age(Duration.ofSeconds(1));
 
-    assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("train").getFirst().id());
+    assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("report").getFirst().id());
   }
 
   private void assertThatANewTaskHasItsJobsId() {
-    String id = stage.submit(List.of(inJob("paused", "train").withKey("later"))).getFirst();
+    String id =
+        stage
+            .submit(
+                List.of(inJob(stage.jobs("report").getFirst().lane(), "report").withKey("later")))
+            .getFirst();
 
-    assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("train").getFirst().id());
+    assertThat(stage.task(id).jobId()).isEqualTo(stage.jobs("report").getFirst().id());
   }
 
   private List<Job.State> statesOf(String job) {
