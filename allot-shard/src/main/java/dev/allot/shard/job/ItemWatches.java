@@ -22,6 +22,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -119,6 +120,8 @@ public final class ItemWatches {
     boolean onlySuccesses = tally.unsuccessful() + tally.skipped() == 0;
     Map<Long, Map<String, Task>> blocks = new HashMap<>();
     Map<Integer, String> elsewhere = new TreeMap<>();
+    ListMultimap<TaskRef, Watcher> watchers =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
     asked
         .items()
         .forEach(
@@ -141,7 +144,7 @@ public final class ItemWatches {
               TaskRow row =
                   Codec.PLAIN.decode(batch.require(RowKeys.task(key.task())), TaskRow.class);
               if (row.spec() != null) {
-                watch(key.task(), watcher);
+                watchers.put(key.task(), watcher);
               } else if (onlySuccesses) {
                 answer(watcher, ItemEnding.SUCCEEDED);
               } else {
@@ -152,6 +155,7 @@ public final class ItemWatches {
                         blocks.computeIfAbsent(row.resultBlock(), results::tasksById).get(id)));
               }
             });
+    watchers.asMap().forEach(this::watch);
     post(
         state,
         mail,
@@ -167,14 +171,14 @@ public final class ItemWatches {
     return holders.get(Math.min(holders.indexOf(state.shard) + 1, holders.size() - 1));
   }
 
-  private void watch(TaskRef task, Watcher watcher) {
+  private void watch(TaskRef task, Collection<Watcher> more) {
     byte[] stored = batch.read(RowKeys.watchers(task));
     List<Watcher> known =
         stored == null ? List.of() : Codec.PLAIN.decode(stored, Watchers.class).all();
     batch.replace(
         RowKeys.watchers(task),
         stored,
-        new Watchers(Stream.concat(known.stream(), Stream.of(watcher)).distinct().toList()));
+        new Watchers(Stream.concat(known.stream(), more.stream()).distinct().toList()));
     TaskQueue queue = requireNonNull(parking.load(task.queue()));
     if (!queue.watched) {
       queue.watched = true;

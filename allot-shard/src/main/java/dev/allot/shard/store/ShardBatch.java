@@ -1,6 +1,7 @@
 package dev.allot.shard.store;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Room;
@@ -8,8 +9,10 @@ import dev.allot.env.Store;
 import dev.allot.replication.Change;
 import dev.allot.replication.ShardLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +34,21 @@ public final class ShardBatch {
    */
   private static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
 
+  private static final int MOST_DECODED = 4;
+
   public final ColdReads cold;
 
   private final ShardLog log;
   private final Runnable onDue;
-  private final Map<ByteBuffer, Change> latest = new HashMap<>();
+
+  /** One for each key, from its committed value to its last. */
+  private final Map<ByteBuffer, Change> changes = new LinkedHashMap<>();
+
+  /** The shared values that replace those of some changes. */
+  private final Map<ByteBuffer, Object> unencoded = new LinkedHashMap<>();
+
+  private final Deque<Decoded> lately = new ArrayDeque<>();
   private final SequencedMap<Object, Runnable> deferred = new LinkedHashMap<>();
-  private List<Change> changes = new ArrayList<>();
   private List<Runnable> onCommit = new ArrayList<>();
   private long number;
   private int bytes;
@@ -55,6 +66,9 @@ public final class ShardBatch {
 
   private static final class LogLost extends RuntimeException {}
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Decoded(byte[] row, Object value) {}
+
   /** {@code onDue} is told when the batch may have become {@link #due}. */
   public ShardBatch(ShardLog log, Runnable onDue) {
     this.log = log;
@@ -65,6 +79,54 @@ public final class ShardBatch {
   public <T> @Nullable T get(byte[] key, Class<T> type) {
     byte[] value = read(key);
     return value == null ? null : Codec.PLAIN.decode(value, type);
+  }
+
+  /** As {@link #get}, for a large row that step after step reads. Nothing may change the value. */
+  public <T> @Nullable T getShared(byte[] key, Class<T> type) {
+    Object pending = unencoded.get(ByteBuffer.wrap(key));
+    byte[] row = pending == null ? read(key) : null;
+    if (row == null) {
+      return type.cast(pending);
+    }
+    for (Decoded known : lately) {
+      if (type.isInstance(known.value) && Arrays.equals(known.row, row)) {
+        return type.cast(known.value);
+      }
+    }
+    T value = Codec.PLAIN.decode(row, type);
+    remember(row, value);
+    return value;
+  }
+
+  /**
+   * As {@link #put}, for such a row. A batch encodes it twice at most, however often it changes.
+   */
+  public void putShared(byte[] key, Object value) {
+    Change pending = changes.get(ByteBuffer.wrap(key));
+    if (pending == null || pending.after() == null) {
+      remember(replace(key, read(key), value), value);
+    } else {
+      unencoded.put(ByteBuffer.wrap(key), value);
+      use();
+    }
+  }
+
+  private void remember(byte[] row, Object value) {
+    lately.addFirst(new Decoded(row, value));
+    if (lately.size() > MOST_DECODED) {
+      lately.removeLast();
+    }
+  }
+
+  /** The open batch's change of this key, or null. */
+  private @Nullable Change changeOf(ByteBuffer key) {
+    Object value = unencoded.remove(key);
+    if (value != null) {
+      byte[] row = Codec.PLAIN.encode(value);
+      remember(row, value);
+      merge(new Change(requireNonNull(changes.get(key)).key(), null, row));
+    }
+    return changes.get(key);
   }
 
   /** Reads a row that the shard's state says is there. */
@@ -155,7 +217,7 @@ public final class ShardBatch {
 
   /** What a row that a scan found holds after the open batch. */
   public byte @Nullable [] latest(Store.Row row) {
-    Change pending = latest.get(ByteBuffer.wrap(row.key()));
+    Change pending = changeOf(ByteBuffer.wrap(row.key()));
     return pending == null ? row.value() : pending.after();
   }
 
@@ -269,11 +331,11 @@ public final class ShardBatch {
   }
 
   public void append() {
-    List<Change> writes = changes;
+    List.copyOf(unencoded.keySet()).forEach(this::changeOf);
+    List<Change> writes = List.copyOf(changes.values());
     List<Runnable> actions = onCommit;
-    changes = new ArrayList<>();
     onCommit = new ArrayList<>();
-    latest.clear();
+    changes.clear();
     int size = bytes;
     appendedBytes += size;
     bytes = 0;
@@ -298,15 +360,23 @@ public final class ShardBatch {
   }
 
   public byte @Nullable [] read(byte[] key) {
-    Change pending = latest.get(ByteBuffer.wrap(key));
+    Change pending = changeOf(ByteBuffer.wrap(key));
     return pending == null ? cold.get(key) : pending.after();
   }
 
   public void add(Change change) {
     checkState(!cold.rehearsing(), "a rehearsal writes");
-    changes.add(change);
-    bytes += change.bytes();
-    latest.put(ByteBuffer.wrap(change.key()), change);
+    unencoded.remove(ByteBuffer.wrap(change.key()));
+    merge(change);
     use();
+  }
+
+  private void merge(Change change) {
+    ByteBuffer key = ByteBuffer.wrap(change.key());
+    Change first = changes.get(key);
+    Change whole =
+        first == null ? change : new Change(change.key(), first.before(), change.after());
+    bytes += whole.bytes() - (first == null ? 0 : first.bytes());
+    changes.put(key, whole);
   }
 }
