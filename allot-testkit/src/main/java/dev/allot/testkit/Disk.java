@@ -50,6 +50,7 @@ public final class Disk {
   boolean keepsDamagedStore;
   boolean full;
   long syncs;
+  long bytesTouched;
   long hungUntilMicros;
   int failingFileReads;
   int mostFileBytes = Integer.MAX_VALUE;

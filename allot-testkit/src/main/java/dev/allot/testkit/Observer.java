@@ -42,5 +42,7 @@ public interface Observer {
   /** The process has handled one input, and all that it put off to the end of the turn. */
   default void turnEnded(Machine machine) {}
 
+  default void bulkStepEnded(Machine machine) {}
+
   default void crashed(Machine machine) {}
 }

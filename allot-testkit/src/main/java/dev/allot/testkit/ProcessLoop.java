@@ -53,7 +53,15 @@ final class ProcessLoop implements Loop {
 
   @Override
   public void inBulk(Object owner, double weight, Runnable step) {
-    bulk.add(owner, weight, step);
+    bulk.add(
+        owner,
+        weight,
+        () -> {
+          step.run();
+          for (Observer observer : world.observers()) {
+            observer.bulkStepEnded(machine);
+          }
+        });
   }
 
   @Override

@@ -34,6 +34,7 @@ final class SimulatedStore implements Store {
   @Override
   public byte @Nullable [] get(byte[] key) {
     byte[] value = open().get(key);
+    touch(key, value);
     disk.cache.await(value == null ? List.of() : List.of(new Row(key, value)));
     return value;
   }
@@ -41,6 +42,7 @@ final class SimulatedStore implements Store {
   @Override
   public List<Row> scan(byte[] from, byte[] to, int maxRows, int maxBytes) {
     List<Row> rows = open().scan(from, to, maxRows, maxBytes);
+    rows.forEach(row -> touch(row.key(), row.value()));
     disk.cache.await(rows);
     return rows;
   }
@@ -62,6 +64,7 @@ final class SimulatedStore implements Store {
   @Override
   public @Nullable List<Row> peek(Read read) {
     List<Row> rows = read.with(open()::get, open()::scan);
+    rows.forEach(row -> touch(row.key(), row.value()));
     return disk.cache.misses(read, rows) ? null : rows;
   }
 
@@ -92,8 +95,13 @@ final class SimulatedStore implements Store {
     // An observer may have crashed the process in the middle of this turn.
     if (loop.alive()) {
       rows.write(mutations);
+      mutations.forEach(change -> touch(change.key(), change.value()));
       disk.cache.written(mutations);
     }
+  }
+
+  private void touch(byte[] key, byte @Nullable [] value) {
+    disk.bytesTouched += key.length + (value == null ? 0 : value.length);
   }
 
   @Override
