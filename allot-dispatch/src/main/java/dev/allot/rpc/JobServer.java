@@ -74,7 +74,8 @@ final class JobServer {
     if (call.request() instanceof Request.OpenJobs && call.epoch() < shard.openedInEpoch()) {
       return "shard " + shard.id() + " has just moved";
     }
-    return call.request() instanceof Request.Deliver mail && !jobs.canTake(mail.letters())
+    return call.request() instanceof Request.Deliver mail
+            && !mail.letters().stream().allMatch(jobs::canTake)
         ? "shard " + shard.id() + " cannot take letters now"
         : null;
   }
@@ -84,6 +85,10 @@ final class JobServer {
   }
 
   static void open(ShardJobs jobs, Request.OpenJobs open, Consumer<Response> reply) {
+    if (open.jobs().stream().anyMatch(job -> jobs.home.registry.isBusy(open.request(), job))) {
+      reply.accept(new Response.Overloaded());
+      return;
+    }
     List<Opening.Answer> answers =
         open.jobs().stream().map(job -> open(jobs, open.request(), job)).toList();
     Response response = new Response.JobsOpened(answers);
@@ -269,11 +274,6 @@ final class JobServer {
   static Response readSuccessors(ShardJobs jobs, Request.ReadSuccessors read) {
     return new Response.SuccessorsRead(
         read.names().stream().map(jobs.home.successors::read).filter(Objects::nonNull).toList());
-  }
-
-  static Response deliver(ShardJobs jobs, Request.Deliver mail) {
-    mail.letters().forEach(letter -> jobs.receive(mail.from(), letter));
-    return new Response.Noted();
   }
 
   static Response export(ShardJobs jobs, LaneTree lanes, Request.ExportJobs export) {

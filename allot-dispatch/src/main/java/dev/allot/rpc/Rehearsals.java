@@ -15,7 +15,7 @@ final class Rehearsals {
   private Rehearsals() {}
 
   /** Null if it names none, or if the shard rehearses the call by itself. */
-  static @Nullable Runnable of(Shard shard, LaneTree lanes, Request request) {
+  static @Nullable Runnable of(Shard shard, Request request) {
     return switch (request) {
       case Request.Read read -> () -> shard.tasks().readRowsOf(read.task());
       case Request.Cancel cancel -> () -> shard.tasks().readRowsOf(cancel.task());
@@ -23,25 +23,24 @@ final class Rehearsals {
       case Request.FindLane find -> () -> shard.tasks().readRowsOf(find.task());
       case Request.CompareKeys compare -> () -> shard.tasks().readRowsOf(compare.keys(), List.of());
       case Request.FindKeys find -> () -> shard.tasks().readRowsOf(find.keys(), find.jobs());
-      case Request.FindJobs find ->
+      case Request.FindJobs find when !find.ids().isEmpty() ->
           () -> {
             shard.jobs().readRowsOf(find.names());
             shard.coldReads().forEach(find.ids(), shard.jobs().home.records::rowWithId);
           };
-      default -> {
-        List<JobRef> jobs = jobsOf(request, lanes);
-        yield jobs.isEmpty() ? null : () -> shard.jobs().readRowsOf(jobs);
-      }
+      default -> null;
     };
   }
 
-  private static List<JobRef> jobsOf(Request request, LaneTree lanes) {
+  /** The jobs whose rows a {@link JobCall} reads. */
+  static List<JobRef> jobsOf(Request request, LaneTree lanes) {
     return switch (request) {
       case Request.OpenJobs open -> Lists.transform(open.jobs(), Opening::name);
       case Request.SettleJobs settle -> Lists.transform(settle.jobs(), Settlement::job);
       case Request.CloseJob close -> List.of(close.name());
       case Request.SetControl set -> List.of(set.job());
       case Request.ApplyControl apply -> List.of(apply.job());
+      case Request.FindJobs find when find.ids().isEmpty() -> find.names();
       case Request.SealJobs seal -> seal.jobs();
       case Request.ReadUnchecked read -> read.names();
       case Request.ReadSuccessors read -> read.names();

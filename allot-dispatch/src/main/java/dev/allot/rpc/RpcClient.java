@@ -25,7 +25,7 @@ public final class RpcClient {
   /** Longer than a failover takes. */
   private static final long DEADLINE_MS = 3_500;
 
-  private static final long ATTEMPT_MS = 1_500;
+  static final long ATTEMPT_MS = 1_500;
   private static final long MAX_PAUSE_MS = 200;
 
   private final Loop loop;

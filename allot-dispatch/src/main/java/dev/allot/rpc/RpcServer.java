@@ -23,6 +23,7 @@ import dev.allot.view.View;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,34 +70,51 @@ public final class RpcServer {
       return;
     }
     Shard shard = dispatcher.shard(call.shard());
-    Runnable reads =
-        shard == null || !shard.writable()
-            ? null
-            : Rehearsals.of(shard, router.view().poolConfig().lanes(), call.request());
-    if (shard == null || reads == null) {
-      answer(shard, from, call);
-    } else {
-      shard.coldReads().before(reads, () -> answer(shard, from, call));
-    }
-  }
-
-  private void answer(@Nullable Shard shard, PeerId from, CallMessage.Call call) {
     Consumer<Response> reply =
         response -> router.send(from, new CallMessage.Answer(call.id(), response));
     if (shard == null || !shard.writable()) {
       reply.accept(notServed(call.shard()));
-    } else if (!knowsLanes(call)) {
+      return;
+    }
+    BooleanSupplier mayServe = () -> mayServe(shard, call, reply);
+    Runnable serve = () -> serve(shard, from, call, reply);
+    List<JobRef> jobs = Rehearsals.jobsOf(call.request(), router.view().poolConfig().lanes());
+    if (!jobs.isEmpty()
+        || (call.request() instanceof Request.Deliver mail && !mail.letters().isEmpty())) {
+      new JobCall(shard, call.request(), jobs, reply, mayServe, serve).join();
+      return;
+    }
+    Runnable answer =
+        () -> {
+          if (mayServe.getAsBoolean()) {
+            shard.guarded(serve);
+          }
+        };
+    Runnable reads = Rehearsals.of(shard, call.request());
+    if (reads == null) {
+      answer.run();
+    } else {
+      shard.coldReads().before(reads, answer);
+    }
+  }
+
+  /** If not, it answers the call. */
+  private boolean mayServe(Shard shard, CallMessage.Call call, Consumer<Response> reply) {
+    if (!shard.writable()) {
+      reply.accept(notServed(call.shard()));
+      return false;
+    }
+    if (!knowsLanes(call)) {
       reply.accept(
           new Response.NotServed(
               "the peer that serves shard " + call.shard() + " has not heard of the lane yet"));
-    } else {
-      String obstacle = JobServer.obstacle(shard, call);
-      if (obstacle == null) {
-        shard.guarded(() -> serve(shard, from, call, reply));
-      } else {
-        reply.accept(new Response.NotServed(obstacle, router.view().epoch()));
-      }
+      return false;
     }
+    String obstacle = JobServer.obstacle(shard, call);
+    if (obstacle != null) {
+      reply.accept(new Response.NotServed(obstacle, router.view().epoch()));
+    }
+    return obstacle == null;
   }
 
   public void receive(PeerId from, CallMessage.FindCall find) {
@@ -267,7 +285,8 @@ public final class RpcServer {
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.SealJobs seal -> onceCommitted.accept(JobServer.seal(jobs, seal));
       case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
-      case Request.Deliver mail -> onceCommitted.accept(JobServer.deliver(jobs, mail));
+      // One that has letters is a JobCall, which serves them in steps.
+      case Request.Deliver _ -> reply.accept(new Response.Noted());
       case Request.ExportJobs export ->
           onceCommitted.accept(JobServer.export(jobs, router.view().poolConfig().lanes(), export));
       case Request.ReportPermits permits ->

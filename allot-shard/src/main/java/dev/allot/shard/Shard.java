@@ -38,6 +38,7 @@ import dev.allot.shard.state.ShardBacklog;
 import dev.allot.shard.state.ShardLedgers;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ColdReads;
+import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.SharedCommits;
@@ -402,6 +403,10 @@ public final class Shard {
   public void noteAllSeenIn(long era) {
     state.noteAllSeenIn(era);
     batch.use();
+  }
+
+  public LaneTurns turns() {
+    return state.turns;
   }
 
   public ColdReads coldReads() {

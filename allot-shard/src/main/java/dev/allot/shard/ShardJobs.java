@@ -207,22 +207,18 @@ public final class ShardJobs {
     batch.put(RowKeys.jobsMark(), mark);
   }
 
-  /** Whether it could handle these now. Until a lane is imported, its records may be missing. */
-  public boolean canTake(List<Letter> letters) {
+  /** Whether it could handle this now. Until a lane is imported, its records may be missing. */
+  public boolean canTake(Letter letter) {
     return batch.room().atLeast(Room.SCARCE)
-        && letters.stream()
-            .allMatch(
-                letter ->
-                    switch (letter) {
-                      case Letter.Report report -> mayJudge(report.job().lane());
-                      case Letter.Follow follow -> mayJudge(follow.on().lane());
-                      case Letter.MayExpire question -> mayJudge(question.sibling().lane());
-                      case Letter.Notify notify ->
-                          restoreChecks.allowsVerdicts(notify.job().lane());
-                      case Letter.Verdict _ ->
-                          cancellations.jobsUnderWay() + items.queuesToAsk() < MOST_CANCELS;
-                      default -> true;
-                    });
+        && switch (letter) {
+          case Letter.Report report -> mayJudge(report.job().lane());
+          case Letter.Follow follow -> mayJudge(follow.on().lane());
+          case Letter.MayExpire question -> mayJudge(question.sibling().lane());
+          case Letter.Notify notify -> restoreChecks.allowsVerdicts(notify.job().lane());
+          case Letter.Verdict _ ->
+              cancellations.jobsUnderWay() + items.queuesToAsk() < MOST_CANCELS;
+          default -> true;
+        };
   }
 
   /** Whether that job of the lane, or with null any, has the record here that it is due. */
@@ -321,7 +317,18 @@ public final class ShardJobs {
     return jobs.stream().map(rows::tallyOf).toList();
   }
 
-  public void receive(int from, Letter letter) {
+  /** Answers false if it has only taken a step toward handling the letter. */
+  public boolean receiveOrPrepare(int from, Letter letter) {
+    if (letter instanceof Letter.Report report
+        && !report.found().isEmpty()
+        && !home.registry.prepare(report.job())) {
+      return false;
+    }
+    receive(from, letter);
+    return true;
+  }
+
+  private void receive(int from, Letter letter) {
     switch (letter) {
       case Letter.Report report -> home.receive(from, report);
       case Letter.Follow follow -> home.followers.receive(from, follow);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Since;
 import dev.allot.env.Notifier;
+import dev.allot.lane.Lane;
 import dev.allot.view.AuditRecord;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +30,21 @@ public sealed interface Letter {
       case Control control -> Stream.of(control.job);
       case Census census -> Stream.of(census.job);
       default -> Stream.empty();
+    };
+  }
+
+  /** The lane whose work it is: that of the job which it is about, or else the root. */
+  static int laneOf(Letter letter) {
+    return switch (letter) {
+      case Drop answer -> answer.asked.job.lane();
+      case MayExpire question -> question.job.lane();
+      case SiblingExpired answer -> answer.job.lane();
+      case SiblingLeft news -> news.expired.lane();
+      case Unpark unpark -> unpark.job.lane();
+      case AskItems asked -> asked.jobs.getFirst().lane();
+      case Verdict verdict -> verdict.of.on.lane();
+      case CensusReturn answer -> answer.of.job.lane();
+      default -> jobs(letter).findFirst().map(JobRef::lane).orElse(Lane.ROOT);
     };
   }
 

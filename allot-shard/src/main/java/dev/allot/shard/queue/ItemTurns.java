@@ -1,6 +1,8 @@
 package dev.allot.shard.queue;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import dev.allot.codec.Codec;
 import dev.allot.shard.model.Dependency;
@@ -30,8 +32,8 @@ final class ItemTurns {
 
   private record Listed(Turn turn, @Nullable TaskRef task) {}
 
-  /** Those that have a permit, and were never claimed. */
-  private final Set<TaskRef> permitted = new HashSet<>();
+  /** By queue, those that have a permit, and were never claimed. */
+  private final SetMultimap<Long, TaskRef> permitted = HashMultimap.create(0, 2);
 
   /** The ready turns of the last report. */
   private List<Listed> asked = List.of();
@@ -41,8 +43,11 @@ final class ItemTurns {
 
   /** Its waiting tasks that may have a permit, less those that pause. */
   int mayStart(TaskQueue queue) {
-    return queue.returned.size()
-        + (int) permitted.stream().filter(task -> task.queue() == queue.id).count();
+    return queue.returned.size() + permitted.get(queue.id).size();
+  }
+
+  boolean anyPermitted(TaskQueue queue) {
+    return permitted.containsKey(queue.id);
   }
 
   /** Forgets the turns of queues that cannot use them, and counts the waiting tasks with one. */
@@ -55,12 +60,13 @@ final class ItemTurns {
         again += queue.returned.size() + queue.pausing.size();
       }
     }
-    permitted.removeIf(task -> !ids.contains(task.queue()));
+    permitted.keySet().retainAll(ids);
     return again + permitted.size();
   }
 
   void left(TaskRef task) {
-    if (!permitted.remove(task) && asked.stream().anyMatch(each -> task.equals(each.task))) {
+    if (!permitted.remove(task.queue(), task)
+        && asked.stream().anyMatch(each -> task.equals(each.task))) {
       gone.add(task);
     }
   }
@@ -72,7 +78,7 @@ final class ItemTurns {
   void granted(int count) {
     for (Listed each : asked.subList(0, Math.min(count, asked.size()))) {
       if (each.task != null && !gone.contains(each.task)) {
-        permitted.add(each.task);
+        permitted.put(each.task.queue(), each.task);
       }
     }
   }
@@ -83,18 +89,18 @@ final class ItemTurns {
    * @param lacking how many tasks have had their turn under an earlier owner, and lack a permit
    */
   @Nullable List<Turn> ask(
-      Collection<TaskQueue> queues, Predicate<TaskQueue> open, int lacking, int limit) {
+      LimitedQueues queues, boolean byItem, Predicate<TaskQueue> open, int lacking, int limit) {
     List<Listed> all = new ArrayList<>();
     for (int i = 0; i < Math.min(lacking, limit); i++) {
       all.add(new Listed(AGAIN, null));
     }
     asked = List.of();
     gone.clear();
-    for (TaskQueue queue : queues) {
-      if (queue.items != null || !list(queue, open.test(queue), limit, all)) {
-        return null;
-      }
+    if (byItem
+        || !queues.near.stream().allMatch(queue -> list(queue, open.test(queue), limit, all))) {
+      return null;
     }
+    queues.farTurns().forEach(turn -> all.add(new Listed(turn, null)));
     all.sort(Comparator.comparing(Listed::turn, Turn.ORDER));
     asked = all.stream().filter(each -> each.turn.state() == Turn.State.READY).toList();
     return all.stream().map(Listed::turn).toList();
@@ -127,7 +133,7 @@ final class ItemTurns {
         all.add(new Listed(new Turn(queue.priority(), place, kind, Turn.State.KEPT_BACK), null));
         return true;
       }
-      if (i < most && !permitted.contains(task.ref())) {
+      if (i < most && !permitted.containsEntry(queue.id, task.ref())) {
         all.add(new Listed(new Turn(queue.priority(), place, kind, Turn.State.READY), task.ref()));
       }
     }
@@ -135,6 +141,15 @@ final class ItemTurns {
       all.add(new Listed(new Turn(queue.priority(), place, kind, Turn.State.UNLISTED), null));
     }
     return true;
+  }
+
+  /** The turn of the queue's next task. One that has no item comes first in its priority. */
+  static Turn firstOf(TaskQueue queue, Turn.State state) {
+    List<OpenTask> first =
+        queue.items == null && !queue.cancelling ? queue.firstUnclaimed(1) : List.of();
+    Long item = first.isEmpty() ? null : first.getFirst().spec().itemInOrder();
+    return new Turn(
+        queue.priority(), item == null ? Long.MIN_VALUE : item, kindOf(queue.key()), state);
   }
 
   /** Shards hear at different times that a job has ended, a time has come or a peer has joined. */

@@ -1,12 +1,12 @@
 package dev.allot.shard.queue;
 
+import com.google.common.collect.Iterables;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
 import dev.allot.task.TaskRef;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's part of a job that may run only so many tasks at once. It has no more tasks with
@@ -23,7 +23,7 @@ public final class JobLimit {
   /** The shard that issues the job's permits. */
   final int home;
 
-  final Set<TaskQueue> queues = new LinkedHashSet<>();
+  final LimitedQueues waiting = new LimitedQueues();
 
   /** Its tasks that are with workers, even if they are parked or were given up as cancelled. */
   public int inUse;
@@ -31,9 +31,16 @@ public final class JobLimit {
   /** Whether the job waits for an item that is not stored, as the issuer last said. */
   public boolean lacksItem;
 
+  /** Whether it is one of those that the shard keeps in memory for the sake of their order. */
+  boolean mayStay;
+
+  /** Whether the issuer's last answer was that other tasks of the job have its permits. */
+  boolean refused;
+
   private final Predicate<TaskQueue> placeable;
   private final ItemTurns turns = new ItemTurns();
-  private final boolean mayStay;
+  private int queues;
+  private int queuesByItem;
   private boolean inOrder = true;
   private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
@@ -45,12 +52,29 @@ public final class JobLimit {
   private boolean reported;
 
   private long trimAgainAtMs = Long.MIN_VALUE;
+  private int inUseWhenTrimmed;
 
-  JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable, boolean mayStay) {
+  /** Null if anything has changed since. */
+  private JobPermitReport.@Nullable Part lastReport;
+
+  JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable) {
     this.placeable = placeable;
     this.job = job;
     this.home = home;
-    this.mayStay = mayStay;
+  }
+
+  /** Counts a queue in or out, and answers whether any is left. */
+  boolean count(TaskQueue queue, int sign) {
+    queues += sign;
+    queuesByItem += queue.items == null ? 0 : sign;
+    lastReport = null;
+    return queues > 0;
+  }
+
+  /** Answers whether that may change what its other queues can start. */
+  boolean changed(TaskQueue queue) {
+    lastReport = null;
+    return waiting.changed(queue) || inUse != inUseWhenTrimmed;
   }
 
   int spare() {
@@ -59,12 +83,22 @@ public final class JobLimit {
 
   /** How many tasks of this queue have a permit. */
   public int spareFor(TaskQueue queue) {
+    if (!waiting.near.contains(queue)) {
+      return 0;
+    }
     return inOrder ? Math.min(spare(), turns.mayStart(queue)) : spare();
   }
 
-  /** The issuer hears nothing of a parked queue, and would let later items pass it. */
+  /**
+   * The issuer hears nothing of a parked queue, and would let later items pass it. Nor would one
+   * come back for a permit that the job's running tasks set free.
+   */
   boolean staysInMemory() {
-    return inOrder && mayStay;
+    return mayStay || (refused && waiting.allNear());
+  }
+
+  boolean hasOrderToKeep() {
+    return inOrder && !waiting.isEmpty();
   }
 
   /** Call it when a task that was never claimed leaves its queue. */
@@ -79,6 +113,8 @@ public final class JobLimit {
 
   /** Stops counting on the permits that it has no use for, or no turn. */
   void trim(long nowMs) {
+    lastReport = null;
+    inUseWhenTrimmed = inUse;
     trimAgainAtMs = inOrder || nowMs >= turnEndsAtMs ? nowMs + TURN_MS : turnEndsAtMs;
     int most = inOrder ? hadTurns() : nowMs < turnEndsAtMs ? wanted() : inUse;
     permits = Math.min(permits, overdrawn ? inUse : most);
@@ -105,17 +141,33 @@ public final class JobLimit {
     turns.granted(more);
   }
 
+  /** Does a step of what must precede a report, and answers whether that was all. */
+  boolean sortSome() {
+    return waiting.allNear() || waiting.sortSome(this::open);
+  }
+
   JobPermitReport.Part report() {
+    if (lastReport != null) {
+      return lastReport;
+    }
+    List<TaskQueue> wereNear =
+        waiting.allNear() ? List.of() : waiting.advance(this::open, turns::anyPermitted);
     reported = true;
     int keeps = Math.max(permits, inUse);
-    List<JobPermitReport.Turn> next = turns.ask(queues, this::open, hadTurns() - keeps, limit());
+    List<JobPermitReport.Turn> next =
+        turns.ask(waiting, queuesByItem > 0, this::open, hadTurns() - keeps, waiting.limit());
     trimAgainAtMs = inOrder == (next != null) ? trimAgainAtMs : Long.MIN_VALUE;
     inOrder = next != null;
-    return new JobPermitReport.Part(job, limit(), keeps, Math.max(keeps, wanted()), next);
+    for (TaskQueue queue : Iterables.concat(wereNear, waiting.near)) {
+      queue.lanePart.waiting().update(queue);
+    }
+    lastReport =
+        new JobPermitReport.Part(job, waiting.limit(), keeps, Math.max(keeps, wanted()), next);
+    return lastReport;
   }
 
   private int hadTurns() {
-    return inUse + turns.keep(queues, this::open);
+    return inUse + turns.keep(waiting.near, this::open);
   }
 
   /** A task that no peer can take would only keep its permit from the job's other shards. */
@@ -124,15 +176,7 @@ public final class JobLimit {
   }
 
   private int wanted() {
-    long ready = queues.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
-    return Math.clamp(inUse + ready, inUse, Math.max(inUse, limit()));
-  }
-
-  private int limit() {
-    return queues.stream()
-        .filter(queue -> queue.open() && queue.waiting() > 0)
-        .mapToInt(queue -> queue.maxRunning())
-        .min()
-        .orElse(0);
+    long ready = waiting.near.stream().filter(placeable).mapToLong(TaskQueue::ready).sum();
+    return Math.clamp(inUse + ready, inUse, Math.max(inUse, waiting.limit()));
   }
 }

@@ -6,14 +6,17 @@ import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -35,11 +38,17 @@ public final class JobLimits {
   private final LongSupplier era;
 
   private final ShardBatch batch;
+  private final LaneTurns turns;
   private final Loop loop;
+  private final Set<JobLimit> inOrder = new HashSet<>();
   private final Map<Integer, Issuer> issuers = new TreeMap<>();
   private Post post = (_, _, _) -> {};
   private Predicate<Shape> anyPeerFits = _ -> true;
   private final Map<Shape, Boolean> fitting = new HashMap<>();
+
+  /** Whether {@link #fitting} lacks shapes that were judged, or that queues have come to have. */
+  private boolean shapesUnknown;
+
   private long reports;
 
   /** Takes a report to a shard, and brings back its answer, or null if there is none. */
@@ -47,7 +56,9 @@ public final class JobLimits {
     void send(int home, JobPermitReport report, Consumer<@Nullable List<Integer>> onAnswer);
   }
 
-  public JobLimits(int shard, long term, LongSupplier era, ShardBatch batch, Loop loop) {
+  public JobLimits(
+      int shard, long term, LongSupplier era, ShardBatch batch, LaneTurns turns, Loop loop) {
+    this.turns = turns;
     this.shard = shard;
     this.term = term;
     this.era = era;
@@ -64,12 +75,28 @@ public final class JobLimits {
   /** Call it with each view. */
   public void placeBy(Predicate<Shape> anyFits) {
     anyPeerFits = anyFits;
-    fitting.clear();
-    issuers.values().forEach(issuer -> issuer.limits.values().forEach(this::changed));
+    if (shapesUnknown
+        || !fitting.entrySet().stream()
+            .allMatch(shape -> anyFits.test(shape.getKey()) == shape.getValue())) {
+      shapesUnknown = false;
+      fitting.clear();
+      for (Issuer issuer : issuers.values()) {
+        for (JobLimit limit : issuer.limits.values()) {
+          limit.waiting.sortAgain();
+          changed(limit);
+        }
+      }
+    }
+  }
+
+  /** Call it before {@link #placeBy} if lanes' accounts or fences may have changed. */
+  public void reshaped() {
+    shapesUnknown = true;
   }
 
   private boolean placeable(TaskQueue queue) {
     if (fitting.size() > SHAPES_REMEMBERED) {
+      shapesUnknown = true;
       fitting.clear();
     }
     return fitting.computeIfAbsent(queue.lanePart.shapeOf(queue), anyPeerFits::test);
@@ -99,14 +126,13 @@ public final class JobLimits {
   public void add(TaskQueue queue, Lane lane) {
     if (queue.maxRunning() > 0) {
       int home = homeOf(lane);
-      int open = issuers.values().stream().mapToInt(issuer -> issuer.limits.size()).sum();
       JobLimit limit =
           issuer(home)
               .limits
               .computeIfAbsent(
                   JobRef.named(lane, queue.key().job()),
-                  job -> new JobLimit(job, home, this::placeable, open < MOST_IN_ORDER));
-      limit.queues.add(queue);
+                  job -> new JobLimit(job, home, this::placeable));
+      limit.count(queue, 1);
       queue.limit = limit;
     }
   }
@@ -123,6 +149,7 @@ public final class JobLimits {
       queue.limit = null;
     } else {
       before.giveUpSpare();
+      changed(before);
     }
   }
 
@@ -133,17 +160,35 @@ public final class JobLimits {
 
   public void remove(TaskQueue queue) {
     JobLimit limit = queue.limit;
-    if (limit != null && limit.queues.remove(queue) && limit.queues.isEmpty()) {
-      issuer(limit.home).limits.remove(limit.job);
+    if (limit != null) {
+      limit.waiting.remove(queue);
+      if (!limit.count(queue, -1)) {
+        issuer(limit.home).limits.remove(limit.job);
+        inOrder.remove(limit);
+      }
       issuer(limit.home).reportSoon();
     }
   }
 
   /** Call it whenever one of the job's queues has changed. */
-  public void changed(JobLimit limit) {
-    limit.trim(loop.nowMs());
-    limit.queues.forEach(queue -> queue.lanePart.waiting().update(queue));
+  public void changed(TaskQueue queue, JobLimit limit) {
+    if (limit.changed(queue)) {
+      changed(limit);
+    }
+    queue.lanePart.waiting().update(queue);
     issuer(limit.home).reportSoon();
+  }
+
+  private void changed(JobLimit limit) {
+    limit.trim(loop.nowMs());
+    judgeStay(limit);
+    limit.waiting.near.forEach(queue -> queue.lanePart.waiting().update(queue));
+    issuer(limit.home).reportSoon();
+  }
+
+  private void judgeStay(JobLimit limit) {
+    limit.mayStay = limit.hasOrderToKeep() && (limit.mayStay || inOrder.size() < MOST_IN_ORDER);
+    var _ = limit.mayStay ? inOrder.add(limit) : inOrder.remove(limit);
   }
 
   public void tick() {
@@ -193,9 +238,16 @@ public final class JobLimits {
     }
 
     private void report() {
+      for (JobLimit limit : limits.values()) {
+        if (!limit.sortSome()) {
+          turns.take(limit.job.lane(), "ordering a limited job", this::report);
+          return;
+        }
+      }
       List<JobPermitReport.Part> parts = new ArrayList<>();
       for (JobLimit limit : limits.values()) {
         JobPermitReport.Part part = limit.report();
+        judgeStay(limit);
         if (part.wants() > 0 || (part.next() != null && !part.next().isEmpty())) {
           parts.add(part);
         }
@@ -230,6 +282,12 @@ public final class JobLimits {
         JobLimit limit = limits.get(parts.get(i).job());
         if (limit != null) {
           limit.lacksItem = more.get(i) == JobPermitReport.LACKS_ITEM;
+          boolean refused =
+              more.get(i) == 0 && parts.get(i).keeps() == 0 && parts.get(i).limit() > 0;
+          if (limit.refused != refused) {
+            limit.refused = refused;
+            limit.waiting.near.forEach(queue -> queue.lanePart.waiting().update(queue));
+          }
         }
         if (limit != null && more.get(i) > 0) {
           limit.granted(more.get(i), loop.nowMs());

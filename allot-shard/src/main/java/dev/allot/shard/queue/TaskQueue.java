@@ -175,9 +175,13 @@ public final class TaskQueue {
     return startableTasks() > 0;
   }
 
-  /** Whether it waits only for its turn, or for its job's first permit. */
+  /** Whether it waits only for its turn, or for a permit that it gives up if it is parked. */
   public boolean inLine() {
-    return startable() || (ready() > 0 && claims == 0);
+    return startable() || (ready() > 0 && claims == 0 && !staysInMemory());
+  }
+
+  private boolean staysInMemory() {
+    return limit != null && limit.staysInMemory();
   }
 
   /** How many of its tasks could start now, given slots. */
@@ -308,7 +312,7 @@ public final class TaskQueue {
         && holds == 0
         && !cancelling
         && front.appended()
-        && (limit == null || !limit.staysInMemory())
+        && !staysInMemory()
         && !mustAskForItems();
   }
 

@@ -16,10 +16,14 @@ import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for the tasks of gaps. A request's peer may have died after it stored them, or not have
@@ -33,29 +37,39 @@ final class GapChecks {
   private static final long LAST_WAIT_IF_SETTLED_MS = 300_000;
   private static final int GROWTH = 4;
   private static final int TASKS_PER_LETTER = 250;
+
+  // What one job gets of a tick, unless its first gap has more tasks.
   private static final int TASKS_PER_TICK = 1_000;
+  private static final int GAPS_PER_TICK = 250;
+
+  private static final int BYTES_PER_PAGE = 256 << 10;
+  private static final byte[] FIRST_ROW = RowKeys.gap(false, 0, 0);
 
   private record GapRef(JobRef job, long request) {}
 
   private record Check(long atMs, long waitMs) {}
 
   private final ShardState state;
+  private final ShardBatch batch;
   private final RecordStore records;
   private final JobMail mail;
   private final Loop loop;
+  private final long openedAtMs;
   private final Map<GapRef, Check> checks = new LinkedHashMap<>();
+
+  /** The jobs whose checks wait for their turn. */
+  private final Set<JobRef> inLine = new HashSet<>();
+
+  /** Null once it has seen the rows that earlier owners, or a close, have left. */
+  private byte @Nullable [] unseenFrom = FIRST_ROW;
 
   GapChecks(ShardState state, ShardBatch batch, RecordStore records, JobMail mail, Loop loop) {
     this.state = state;
+    this.batch = batch;
     this.records = records;
     this.mail = mail;
     this.loop = loop;
-    byte[] from = RowKeys.gap(false, 0, 0);
-    byte[] to = RowKeys.gap(false, Long.MAX_VALUE, 0);
-    for (Store.Row row : batch.scan(from, to, Integer.MAX_VALUE, Integer.MAX_VALUE)) {
-      RecordStore.GapRow gap = Codec.PLAIN.decode(row.value(), RecordStore.GapRow.class);
-      schedule(new GapRef(gap.job(), gap.request()), FIRST_WAIT_MS);
-    }
+    openedAtMs = loop.nowMs();
   }
 
   void expect(JobRecord record, long request) {
@@ -69,36 +83,86 @@ final class GapChecks {
   }
 
   void tick() {
-    List<GapRef> due =
-        checks.entrySet().stream()
-            .filter(check -> check.getValue().atMs() <= loop.nowMs())
-            .map(Map.Entry::getKey)
-            .limit(TASKS_PER_TICK)
-            .toList();
-    for (int i = 0, tasks = 0; i < due.size() && tasks < TASKS_PER_TICK; i++) {
-      tasks += check(due.get(i));
+    records.gaps.forgetUnused();
+    if (unseenFrom == null && records.gaps.anyLeftOver) {
+      records.gaps.anyLeftOver = false;
+      unseenFrom = FIRST_ROW;
+    }
+    if (unseenFrom != null && batch.cold.inMemory(this::readPage)) {
+      seePage();
+    }
+    ListMultimap<JobRef, Long> due = MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    long nowMs = loop.nowMs();
+    checks.forEach(
+        (gap, check) -> {
+          if (check.atMs() <= nowMs && due.get(gap.job()).size() < GAPS_PER_TICK) {
+            due.put(gap.job(), gap.request());
+          }
+        });
+    for (JobRef job : due.keySet()) {
+      if (inLine.add(job)) {
+        state.turns.take(job.lane(), "looking for missing tasks", () -> check(job, due.get(job)));
+      }
+    }
+  }
+
+  private List<Store.Row> page() {
+    byte[] to = RowKeys.gap(true, Long.MAX_VALUE, 0);
+    return batch.scan(requireNonNull(unseenFrom), to, GAPS_PER_TICK, BYTES_PER_PAGE);
+  }
+
+  private void readPage() {
+    batch.cold.forEach(page(), row -> records.rowNamed(decode(row).job()));
+  }
+
+  private static RecordStore.GapRow decode(Store.Row row) {
+    return Codec.PLAIN.decode(row.value(), RecordStore.GapRow.class);
+  }
+
+  private void seePage() {
+    List<Store.Row> rows = page();
+    unseenFrom = rows.isEmpty() ? null : RowKeys.justAfter(rows.getLast().key());
+    for (Store.Row row : rows) {
+      RecordStore.GapRow found = decode(row);
+      RecordRow record = records.rowNamed(found.job());
+      RecordRow.Gap gap =
+          record != null && record.ref().equals(found.job())
+              ? record.gaps().get(found.request())
+              : null;
+      if (gap == null) {
+        batch.delete(row.key());
+      } else if (!gap.stage().atRest()) {
+        checks.putIfAbsent(
+            new GapRef(found.job(), found.request()),
+            new Check(openedAtMs + FIRST_WAIT_MS, FIRST_WAIT_MS));
+      }
     }
   }
 
   /** A peer that was only paused may store them at any time, so it asks again, ever more rarely. */
-  private int check(GapRef gap) {
-    long waitMs = requireNonNull(checks.remove(gap)).waitMs();
-    JobRecord record = records.find(gap.job());
-    if (record == null
-        || !record.gaps.containsKey(gap.request())
-        || !gap.job().livesIn(state.lanes)) {
-      return 0;
+  private void check(JobRef job, List<Long> requests) {
+    inLine.remove(job);
+    JobRecord record = job.livesIn(state.lanes) ? records.find(job) : null;
+    List<DeclaredTask> sought = new ArrayList<>();
+    for (int i = 0; i < requests.size() && sought.size() < TASKS_PER_TICK; i++) {
+      GapRef gap = new GapRef(job, requests.get(i));
+      Check check = checks.remove(gap);
+      RecordRow.Gap entry = record == null ? null : record.gaps.get(gap.request());
+      if (record != null && entry != null && check != null) {
+        List<DeclaredTask> tasks = records.gaps.tasksOf(record, gap.request());
+        if (entry.stage().settled() && check.waitMs() >= LAST_WAIT_IF_SETTLED_MS) {
+          records.gaps.set(record, gap.request(), RecordRow.Stage.AT_REST, entry.size(), tasks);
+        } else {
+          schedule(gap, Math.min(GROWTH * check.waitMs(), LONGEST_WAIT_MS));
+        }
+        record.markOverdue(gap.request());
+        sought.addAll(tasks);
+      }
     }
-    RecordRow.Gap entry = requireNonNull(record.gaps.get(gap.request()));
-    List<DeclaredTask> tasks = records.tasksOfGap(record, gap.request());
-    if (entry.stage().settled() && waitMs >= LAST_WAIT_IF_SETTLED_MS) {
-      records.setGap(record, gap.request(), RecordRow.Stage.AT_REST, entry.size(), tasks);
-    } else {
-      schedule(gap, Math.min(GROWTH * waitMs, LONGEST_WAIT_MS));
+    if (record != null && !sought.isEmpty()) {
+      records.save(record);
+      lookFor(record, sought);
     }
-    record.markOverdue(gap.request());
-    records.save(record);
-    return lookFor(record, tasks);
   }
 
   /** Answers for how many tasks it has asked. */

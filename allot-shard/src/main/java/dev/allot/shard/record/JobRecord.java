@@ -48,7 +48,7 @@ public final class JobRecord {
   /** The most tasks that a sender has said it has. */
   long size;
 
-  /** Tasks that it lacks, and that were too many to list. */
+  /** Tasks that it lacks, and that a release up to 0.9.0 found too many to list. */
   long unlisted;
 
   /** Its tasks from before all had expired. Any may come again, so none counts toward its size. */

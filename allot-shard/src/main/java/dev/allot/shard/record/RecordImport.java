@@ -53,9 +53,7 @@ public final class RecordImport {
     if (old.lacksLanes()) {
       record.parts.keepOpen(OTHER_LANES, 0);
     }
-    if (!home.registry.list(record, REQUEST, RecordRow.Stage.OVERDUE, old.lacking())) {
-      record.unlisted = old.lacking().size();
-    }
+    home.registry.listOverdue(record, REQUEST, old.lacking());
     home.waits.settle(record, REQUEST, old.awaited(), true);
     home.records.save(record);
   }

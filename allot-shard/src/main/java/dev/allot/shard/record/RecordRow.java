@@ -89,6 +89,10 @@ public record RecordRow(
     boolean settled() {
       return this == SETTLED || this == AT_REST;
     }
+
+    boolean atRest() {
+      return this == AT_REST;
+    }
   }
 
   /**

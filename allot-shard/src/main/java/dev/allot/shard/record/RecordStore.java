@@ -51,6 +51,7 @@ public final class RecordStore {
   record GapRow(JobRef job, long request, List<DeclaredTask> tasks) {}
 
   public final JobIndex index;
+  final GapRows gaps;
   private final ShardState state;
   private final ShardBatch batch;
   private final JobMail mail;
@@ -75,6 +76,7 @@ public final class RecordStore {
     this.mail = mail;
     this.shardCount = shardCount;
     this.flush = flush;
+    gaps = new GapRows(state, batch);
     index = new JobIndex(state, batch, this, loop);
     Counter stored = batch.get(RowKeys.jobCounter(), Counter.class);
     next = stored == null ? 1 : stored.next();
@@ -117,7 +119,7 @@ public final class RecordStore {
 
   /** The record that has this name now, whatever its id. */
   public @Nullable RecordRow rowNamed(JobRef name) {
-    RecordRow row = batch.get(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
+    RecordRow row = batch.getShared(RowKeys.jobRecord(name.lane(), name.job()), RecordRow.class);
     return row != null && row.ref().serial() == name.serial() ? row : null;
   }
 
@@ -226,46 +228,6 @@ public final class RecordStore {
     return rows.size() < ROWS_PER_DELETION;
   }
 
-  List<DeclaredTask> tasksOfGap(JobRecord record, long request) {
-    byte[] key = keyOfGap(record, request, requireNonNull(record.gaps.get(request)));
-    return Codec.PLAIN.decode(batch.require(key), GapRow.class).tasks();
-  }
-
-  /** With no tasks, the gap is closed. */
-  void setGap(
-      JobRecord record, long request, RecordRow.Stage stage, long size, List<DeclaredTask> tasks) {
-    RecordRow.Gap before = record.gaps.get(request);
-    if (before != null) {
-      batch.delete(keyOfGap(record, request, before));
-    }
-    if (tasks.isEmpty()) {
-      record.gaps.remove(request);
-      record.size = Math.max(record.size, size);
-    } else {
-      Long firstItem = null;
-      for (DeclaredTask task : tasks) {
-        Long item = task.item();
-        if (item != null) {
-          firstItem = firstItem == null ? item : Math.min(firstItem, item);
-          record.lastItem = record.lastItem == null ? item : Math.max(record.lastItem, item);
-        }
-      }
-      RecordRow.Gap gap = new RecordRow.Gap(tasks.size(), stage, size, firstItem);
-      record.gaps.put(request, gap);
-      batch.insert(keyOfGap(record, request, gap), new GapRow(record.ref, request, tasks));
-    }
-  }
-
-  void dropGaps(JobRecord record) {
-    for (long request : List.copyOf(record.gaps.keySet())) {
-      setGap(record, request, RecordRow.Stage.SETTLED, 0, List.of());
-    }
-  }
-
-  private static byte[] keyOfGap(JobRecord record, long request, RecordRow.Gap gap) {
-    return RowKeys.gap(gap.stage() == RecordRow.Stage.AT_REST, record.id, request);
-  }
-
   /** A change passes up the line of reruns, which may be too long for the stack. */
   void save(JobRecord record) {
     JobRecord changed = record;
@@ -297,10 +259,9 @@ public final class RecordStore {
     notices.follow(record);
     if (!record.row().equals(record.stored)) {
       byte[] key = RowKeys.jobRecord(record.ref.lane(), record.ref.job());
-      byte[] present = batch.read(key);
       // One record may be saved twice, so what it was read as may be out of date.
-      index.save(decode(present), record);
-      batch.replace(key, present, record.row());
+      index.save(storedAt(key), record);
+      batch.putShared(key, record.row());
     }
     boolean itemsKnown = record.followedByItem && record.becameWhole();
     boolean caughtUp =
@@ -317,8 +278,9 @@ public final class RecordStore {
     return moved || (record.origin != null && record.becameWhole());
   }
 
-  private static @Nullable JobRecord decode(byte @Nullable [] row) {
-    return row == null ? null : new JobRecord(Codec.PLAIN.decode(row, RecordRow.class));
+  private @Nullable JobRecord storedAt(byte[] key) {
+    RecordRow row = batch.getShared(key, RecordRow.class);
+    return row == null ? null : new JobRecord(row);
   }
 
   /** Whether its damage may be from a shard that has gone back in time. */
@@ -408,9 +370,9 @@ public final class RecordStore {
         save(origin);
       }
     }
-    dropGaps(record);
+    gaps.dropAll(record);
     byte[] key = RowKeys.jobRecord(record.ref.lane(), record.ref.job());
-    index.delete(decode(batch.read(key)));
+    index.delete(storedAt(key));
     batch.delete(key);
     batch.delete(RowKeys.jobId(record.id));
     // A control is also on shards that have no task of the job.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -17,11 +18,11 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Reruns;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -39,9 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class Registry {
   private static final int MOST_OPEN_PARTS = 1_000;
 
-  // A settlement reads its job's settled gaps, so they are bounded. Beyond this they are counted.
-  private static final int MOST_GAPS = 1_000;
-  private static final int MOST_LISTED = 50_000;
+  /** Each has an entry in its job's record, which every step copies. */
+  private static final int MOST_UNDER_WAY = 500;
+
+  /** A job that lacks this many tasks takes only requests that send some of them again. */
+  private static final int MOST_LACKED = 1_000_000;
 
   private static final int SETTLED_KEPT = 10_000;
 
@@ -81,6 +84,24 @@ public final class Registry {
     this.records = records;
     this.waits = waits;
     this.checks = checks;
+  }
+
+  /** Whether the opening must wait for others to end. Overdue ones may never, and do not count. */
+  public boolean isBusy(long request, Opening opening) {
+    RecordRow row = opening.tasks().isEmpty() ? null : records.rowNamed(opening.name());
+    return row != null
+        && row.gaps().size() >= MOST_UNDER_WAY
+        && !row.gaps().containsKey(request)
+        && row.gaps().values().stream()
+                .filter(gap -> gap.stage() == RecordRow.Stage.UNDER_WAY)
+                .count()
+            >= MOST_UNDER_WAY;
+  }
+
+  /** Does a step of what a new owner must do before it searches the job's gaps; true if all. */
+  public boolean prepare(JobRef name) {
+    RecordRow row = records.rowNamed(name);
+    return row == null || row.gaps().size() < 2 || records.gaps.learnSome(new JobRecord(row));
   }
 
   public Opening.Answer open(long request, Opening opening) {
@@ -131,7 +152,7 @@ public final class Registry {
       record.parts.open.remove(RecordImport.OTHER_LANES);
     }
     if (!record.gaps.containsKey(request)) {
-      records.setGap(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
+      records.gaps.set(record, request, RecordRow.Stage.UNDER_WAY, opening.size(), opening.tasks());
       checks.expect(record, request);
       noteIfItClosesNoPart(request, opening, record);
     }
@@ -241,6 +262,12 @@ public final class Registry {
     if (batch.fullDisk() != null && !onlyCloses(opening)) {
       return new ApiError(ApiError.Code.LANE_FULL, batch.fullDisk() + ", so it takes no new tasks");
     }
+    if (record != null && lacksTooManyFor(request, opening, record)) {
+      return new ApiError(
+          ApiError.Code.LANE_FULL,
+          "job %s is at its limit of %d missing tasks; send those again, or close the job"
+              .formatted(name, MOST_LACKED));
+    }
     Opening.Rerun rerun = opening.rerun();
     // A rerun over several lanes announces its jobs before they have any task.
     if (record != null
@@ -289,6 +316,19 @@ public final class Registry {
         : new ApiError(
             ApiError.Code.LANE_FULL,
             "job %s is at its limit of %d open parts".formatted(name, MOST_OPEN_PARTS));
+  }
+
+  private boolean lacksTooManyFor(long request, Opening opening, JobRecord record) {
+    if (opening.tasks().isEmpty()
+        || record.gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum() < MOST_LACKED) {
+      return false;
+    }
+    int[] sought =
+        GapRows.sought(
+            keysOf(opening.tasks()), Lists.transform(opening.tasks(), DeclaredTask::digest));
+    return !record.gaps.containsKey(request)
+        && record.gaps.keySet().stream()
+            .noneMatch(gap -> records.gaps.mayList(record, gap, sought));
   }
 
   /**
@@ -341,47 +381,37 @@ public final class Registry {
     Set<String> arrived = keysOf(outcome.accepted());
     arrived.addAll(keysOf(outcome.duplicates()));
     record.sealed |= sealers.remove(new Entry(request, outcome.job())) && keepsGap;
-    Set<Long> earlier =
-        record.gaps.keySet().stream()
-            .takeWhile(other -> gap != null && other != request)
-            .collect(Collectors.toSet());
+    List<Long> searched = searchedBy(record, gap == null ? null : request);
     List<DeclaredTask> lacking = new ArrayList<>();
     if (gap != null) {
       Set<String> taken = keysOf(outcome.conflicts());
-      records.tasksOfGap(record, request).stream()
+      records.gaps.tasksOf(record, request).stream()
           .filter(task -> !arrived.contains(task.firstKey()) && !taken.contains(task.firstKey()))
           .forEach(lacking::add);
       boolean onlyResends = lacking.isEmpty() && taken.isEmpty() && outcome.accepted().isEmpty();
       boolean counts =
           (outcome.keepsGap() || !arrived.isEmpty())
               && !(onlyResends && records.hasClosed(record, partOfSize(gap.size())));
-      records.setGap(record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
+      records.gaps.set(
+          record, request, RecordRow.Stage.SETTLED, counts ? gap.size() : 0, List.of());
     }
     outcome.conflicts().forEach(task -> lacking.add(new DeclaredTask(null, task.digest())));
     List<DeclaredTask> kept = keepsGap ? lacking : List.of();
-    noteConflicts(record, Set.copyOf(outcome.conflicts()), earlier);
+    noteConflicts(record, Set.copyOf(outcome.conflicts()), searched);
     // A task that is refused again moves to the new gap, so that it is listed once.
     Set<String> listed =
         strikeOff(
             record,
             Sets.union(arrived, keysOf(kept)),
             Iterables.concat(outcome.accepted(), kept),
-            earlier);
+            searched);
     if (!record.parts.owedDigests.isEmpty()) {
       record.parts.countTowardOthers(
           Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed),
           outcome.part());
     }
-    if (!list(record, request, RecordRow.Stage.SETTLED, kept)) {
-      // A sender closes its part only once it has sent them, so that can stand for them.
-      String part = outcome.part();
-      if (part != null && record.parts.open.containsKey(part)) {
-        record.parts.open.merge(part, (long) kept.size(), Long::sum);
-        record.parts.owedDigests.remove(part);
-      } else {
-        record.unlisted += kept.size();
-      }
-    }
+    records.gaps.settle(record, request, kept);
+    checks.expect(record, request);
     waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
     if (gap != null && record.control.held() && record.tallies.isEmpty()) {
       // The hold was confirmed, so the record must stay for the tasks' resend.
@@ -395,81 +425,102 @@ public final class Registry {
     return gap != null && gap.stage() == RecordRow.Stage.OVERDUE;
   }
 
-  /** Answers false, and does nothing, if the job lists too many already. */
-  boolean list(JobRecord record, long request, RecordRow.Stage stage, List<DeclaredTask> tasks) {
-    LongSummaryStatistics listed =
-        record.gaps.values().stream()
-            .filter(gap -> gap.stage().settled())
-            .mapToLong(RecordRow.Gap::tasks)
-            .summaryStatistics();
-    if (listed.getCount() < MOST_GAPS && listed.getSum() + tasks.size() <= MOST_LISTED) {
-      records.setGap(record, request, stage, 0, tasks);
-      checks.expect(record, request);
-      return true;
+  void listOverdue(JobRecord record, long request, List<DeclaredTask> tasks) {
+    records.gaps.set(record, request, RecordRow.Stage.OVERDUE, 0, tasks);
+    checks.expect(record, request);
+  }
+
+  /** The other gaps, oldest first. Of the requests under way, only those before its own count. */
+  private static List<Long> searchedBy(JobRecord record, @Nullable Long own) {
+    List<Long> requests = new ArrayList<>();
+    boolean earlier = own != null;
+    for (Map.Entry<Long, RecordRow.Gap> gap : record.gaps.entrySet()) {
+      if (gap.getKey().equals(own)) {
+        earlier = false;
+      } else if (earlier || gap.getValue().stage() != RecordRow.Stage.UNDER_WAY) {
+        requests.add(gap.getKey());
+      }
     }
-    return false;
+    return requests;
   }
 
   /**
    * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
-   * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Of the
-   * requests under way it reads only the {@code earlier} ones, which few are unless a peer died.
-   * Answers with the keys that those gaps listed.
+   * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Answers
+   * with those of the keys that the gaps listed.
    */
   private Set<String> strikeOff(
-      JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, Set<Long> earlier) {
-    if (keys.isEmpty() && Iterables.isEmpty(sent)) {
+      JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, List<Long> searched) {
+    if (searched.isEmpty() || (keys.isEmpty() && Iterables.isEmpty(sent))) {
       return Set.of();
     }
-    SequencedMap<Long, List<DeclaredTask>> left = readGaps(record, earlier);
-    if (left.isEmpty()) {
-      return Set.of();
-    }
-    Set<String> listed = keysOf(Iterables.concat(left.values()));
+    Map<Long, List<DeclaredTask>> found = gapsWith(record, keys, searched);
+    Set<String> listed =
+        Streams.stream(Iterables.concat(found.values()))
+            .map(DeclaredTask::firstKey)
+            .filter(keys::contains)
+            .collect(Collectors.toSet());
     Multiset<Long> later = HashMultiset.create();
     Streams.stream(sent)
         .filter(task -> !task.isRetry() && !listed.contains(task.firstKey()))
         .forEach(task -> later.add(task.digest()));
-    left.reversed()
-        .forEach(
-            (request, tasks) -> {
-              RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
-              Multiset<Long> met = HashMultiset.create();
-              List<DeclaredTask> rest = new ArrayList<>();
-              List<Long> arrived = new ArrayList<>();
-              for (DeclaredTask task : tasks) {
-                if (keys.contains(task.firstKey())) {
-                  arrived.add(task.digest());
-                } else if (!task.knownByContent()
-                    || met.add(task.digest(), 1) >= later.count(task.digest())) {
-                  rest.add(task);
-                }
-              }
-              // A request that was never settled has not struck off its own earlier tries.
-              if (!gap.stage().settled()) {
-                later.addAll(arrived);
-                // What has come again under other keys may be stored twice.
-                if (rest.size() + arrived.size() < tasks.size()) {
-                  records.recount(record);
-                }
-              }
-              if (rest.size() < tasks.size()) {
-                records.setGap(record, request, gap.stage(), gap.size(), rest);
-                if (rest.stream().anyMatch(DeclaredTask::wasImported)) {
-                  // The twins that were stored may now be enough.
-                  checks.expect(record, request);
-                }
-              }
-            });
+    int[] contents = GapRows.sought(List.of(), later.elementSet());
+    for (long request : searched.reversed()) {
+      List<DeclaredTask> tasks = found.get(request);
+      if (tasks == null && records.gaps.mayList(record, request, contents)) {
+        tasks = records.gaps.tasksOf(record, request);
+      }
+      if (tasks != null && strikeOff(record, request, tasks, keys, later)) {
+        contents = GapRows.sought(List.of(), later.elementSet());
+      }
+    }
     return listed;
   }
 
+  /** Does one gap, and answers whether {@code later} has gained a kind of content. */
+  private boolean strikeOff(
+      JobRecord record,
+      long request,
+      List<DeclaredTask> tasks,
+      Set<String> keys,
+      Multiset<Long> later) {
+    RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
+    int kinds = later.elementSet().size();
+    Multiset<Long> met = HashMultiset.create();
+    List<DeclaredTask> rest = new ArrayList<>();
+    List<Long> arrived = new ArrayList<>();
+    for (DeclaredTask task : tasks) {
+      if (keys.contains(task.firstKey())) {
+        arrived.add(task.digest());
+      } else if (!task.knownByContent()
+          || met.add(task.digest(), 1) >= later.count(task.digest())) {
+        rest.add(task);
+      }
+    }
+    // A request that was never settled has not struck off its own earlier tries.
+    if (!gap.stage().settled()) {
+      later.addAll(arrived);
+      // What has come again under other keys may be stored twice.
+      if (rest.size() + arrived.size() < tasks.size()) {
+        records.recount(record);
+      }
+    }
+    if (rest.size() < tasks.size()) {
+      records.gaps.set(record, request, gap.stage(), gap.size(), rest);
+      if (rest.stream().anyMatch(DeclaredTask::wasImported)) {
+        // The twins that were stored may now be enough.
+        checks.expect(record, request);
+      }
+    }
+    return later.elementSet().size() > kinds;
+  }
+
   /** An earlier try may have died before it could say that these must come under other keys. */
-  private void noteConflicts(JobRecord record, Set<DeclaredTask> conflicts, Set<Long> earlier) {
+  private void noteConflicts(JobRecord record, Set<DeclaredTask> conflicts, List<Long> searched) {
     if (conflicts.isEmpty()) {
       return;
     }
-    readGaps(record, earlier)
+    gapsWith(record, keysOf(conflicts), searched)
         .forEach(
             (request, tasks) -> {
               RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
@@ -478,19 +529,22 @@ public final class Registry {
                       .map(task -> conflicts.contains(task) ? task.withKeyTaken() : task)
                       .toList();
               if (!noted.equals(tasks)) {
-                records.setGap(record, request, gap.stage(), gap.size(), noted);
+                records.gaps.set(record, request, gap.stage(), gap.size(), noted);
+                records.gaps.forget(record, request);
               }
             });
   }
 
-  private SequencedMap<Long, List<DeclaredTask>> readGaps(JobRecord record, Set<Long> earlier) {
-    SequencedMap<Long, List<DeclaredTask>> tasks = new LinkedHashMap<>();
-    record.gaps.forEach(
-        (request, gap) -> {
-          if (gap.stage() != RecordRow.Stage.UNDER_WAY || earlier.contains(request)) {
-            tasks.put(request, records.tasksOfGap(record, request));
-          }
-        });
+  /** The tasks of those gaps that may have any of the keys. */
+  private Map<Long, List<DeclaredTask>> gapsWith(
+      JobRecord record, Set<String> keys, List<Long> searched) {
+    int[] sought = GapRows.sought(keys, List.of());
+    Map<Long, List<DeclaredTask>> tasks = new LinkedHashMap<>();
+    for (long request : searched) {
+      if (records.gaps.mayList(record, request, sought)) {
+        tasks.put(request, records.gaps.tasksOf(record, request));
+      }
+    }
     return tasks;
   }
 
@@ -507,7 +561,7 @@ public final class Registry {
     if (record != null) {
       record.count(shard, report.tally());
       record.doubt(report.found().size());
-      strikeOff(record, keysOf(report.found()), List.of(), Set.of());
+      strikeOff(record, keysOf(report.found()), List.of(), searchedBy(record, null));
       records.save(record);
     }
     return record;
@@ -539,7 +593,7 @@ public final class Registry {
       if (mayGrow) {
         records.recount(record);
       }
-      records.dropGaps(record);
+      records.gaps.dropAll(record);
       record.unlisted = 0;
       record.size = 0;
     }
@@ -574,11 +628,19 @@ public final class Registry {
     }
   }
 
+  /** One step's worth, the likeliest first. {@link GapChecks} comes to the others later. */
   private List<DeclaredTask> maybeStored(JobRecord record) {
-    return record.gaps.entrySet().stream()
-        .filter(gap -> gap.getValue().stage() != RecordRow.Stage.AT_REST)
-        .flatMap(gap -> records.tasksOfGap(record, gap.getKey()).stream())
-        .toList();
+    List<DeclaredTask> tasks = new ArrayList<>();
+    for (RecordRow.Stage stage :
+        EnumSet.range(RecordRow.Stage.UNDER_WAY, RecordRow.Stage.SETTLED)) {
+      record.gaps.forEach(
+          (request, gap) -> {
+            if (gap.stage() == stage && tasks.size() <= GapRows.TASKS_PER_STEP) {
+              tasks.addAll(records.gaps.tasksOf(record, request));
+            }
+          });
+    }
+    return tasks;
   }
 
   /** A job of which nothing is stored or declared does not exist. */

@@ -21,6 +21,7 @@ import dev.allot.shard.queue.JobLimits;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
+import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.OwnerMessage;
@@ -70,6 +71,7 @@ public final class ShardState {
   public final TaskCache cache;
 
   public final ShardLedgers ledgers;
+  public final LaneTurns turns;
   public final JobLimits limits;
   public final Closings closings;
   public final Map<Integer, LanePart> laneParts = new LinkedHashMap<>();
@@ -148,7 +150,8 @@ public final class ShardState {
     this.cache = cache;
     this.lanes = lanes;
     ledgers = new ShardLedgers(shard);
-    limits = new JobLimits(shard, term, () -> era, cache.batch, loop);
+    turns = new LaneTurns(cache.batch, loop);
+    limits = new JobLimits(shard, term, () -> era, cache.batch, turns, loop);
     closings = new Closings(loop);
     isNew = journal.isEmpty();
     restore(journal);
@@ -168,11 +171,13 @@ public final class ShardState {
     if (poolConfig.lanes().version() != lanes.version()) {
       lanes = poolConfig.lanes();
       laneParts.values().forEach(lanePart -> lanePart.follow(lanes));
+      limits.reshaped();
     }
     List<PoolConfig.TeamToken> joining = poolConfig.joinTokens();
     if (!joining.equals(joinTokens)) {
       joinTokens = joining;
       credentials = credentials.following(poolConfig);
+      limits.reshaped();
       for (LanePart lanePart : laneParts.values()) {
         lanePart.fenceBy(lanes, joinTokens);
         changed(lanePart);
@@ -430,7 +435,7 @@ public final class ShardState {
     if (queue.limit == null) {
       queue.lanePart.waiting().update(queue);
     } else {
-      limits.changed(queue.limit);
+      limits.changed(queue, queue.limit);
     }
   }
 

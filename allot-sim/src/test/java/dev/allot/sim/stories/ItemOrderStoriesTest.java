@@ -5,6 +5,7 @@ import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
@@ -118,6 +119,84 @@ class ItemOrderStoriesTest {
     stage.world.runForMs(150_000);
 
     assertThat(started()).isEqualTo(upTo(30));
+  }
+
+  @Test
+  void tasksWithAPriorityEachKeepTheirOrderInShortReports() {
+    AtomicInteger mostTurns = new AtomicInteger();
+    stage
+        .world
+        .network()
+        .lose(
+            sent -> {
+              if (sent.body() instanceof CallMessage.Call call
+                  && call.request() instanceof Request.ReportPermits permits) {
+                for (var part : permits.report().parts()) {
+                  mostTurns.accumulateAndGet(requireNonNull(part.next()).size(), Math::max);
+                }
+              }
+              return false;
+            });
+    stage.submit(
+        IntStream.rangeClosed(1, 600)
+            .mapToObj(i -> item(i).priority(1_000 - i))
+            .map(task -> task.sleepMs(5L).build())
+            .toList()
+            .reversed());
+    stage.world.runForMs(20_000);
+
+    assertThat(started()).isEqualTo(upTo(600));
+    assertThat(mostTurns.get()).isBetween(1, 40);
+  }
+
+  @Test
+  @Tag("sweep")
+  void limitedJobsThatHaveFinishedTakeNoOthersOrder() {
+    Stage one = new Stage(4, Map.of("a", lane(1), "b", lane(1)), peers(8, 32));
+    List<TaskRequest> small =
+        IntStream.range(0, 1_100 * 16)
+            .mapToObj(
+                i ->
+                    TaskRequest.builder("b")
+                        .job("s" + i / 16)
+                        .key("s" + i / 16 + ":" + i % 16)
+                        .maxRunning(100)
+                        .sleepMs(0L)
+                        .build())
+            .toList();
+    Lists.partition(small, 2_000).forEach(one::submit);
+    one.world.runForMs(5_000);
+    one.submit(
+        IntStream.range(0, 8_000)
+            .mapToObj(job -> TaskRequest.builder("a").job("p" + job).sleepMs(800L).build())
+            .toList());
+    one.submit(array(20, task -> task));
+    one.world.runForMs(40_000);
+
+    assertThat(one.runs(run -> "j".equals(run.request().job())))
+        .map(run -> Task.itemOf("j", run.request().key(), null))
+        .isEqualTo(upTo(20));
+  }
+
+  @Test
+  @Tag("sweep")
+  void limitedJobsThatWaitForTheirOwnTasksKeepNoParkedJobFromStarting() {
+    Stage wide = new Stage(4, Map.of("a", lane(1)), peers(8, 200));
+    for (int first = 0; first < 1_400; first += 200) {
+      wide.submit(
+          IntStream.range(16 * first, 16 * (first + 200))
+              .mapToObj(
+                  i -> item(0).job("s" + i / 16).key("s" + i / 16 + ":" + i % 16).sleepMs(999_000L))
+              .map(TaskRequest.Builder::build)
+              .toList());
+    }
+    wide.submit(
+        IntStream.range(0, 6_000)
+            .mapToObj(job -> TaskRequest.builder("a").job("p" + job).sleepMs(100L).build())
+            .toList());
+    wide.world.runForMs(15_000);
+
+    assertThat(wide.runs(_ -> true)).hasSize(1_400 + 6_000);
   }
 
   @Test

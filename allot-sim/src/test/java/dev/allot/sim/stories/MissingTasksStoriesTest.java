@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Lists;
 import dev.allot.api.Job;
 import dev.allot.api.JobClose;
 import dev.allot.api.Lanes;
@@ -29,6 +30,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -267,26 +269,30 @@ class MissingTasksStoriesTest {
   }
 
   @Test
-  void refusedTasksAreListedOnlyUpToABound() {
+  @Tag("sweep")
+  void aJobIsWholeOnceAllOfVeryManyRefusedTasksHaveComeAgain() {
+    List<TaskRequest> refused = new ArrayList<>();
     for (int batch = 0; batch < 7; batch++) {
-      sendToAFullLane(
-          frames(batch * 10_000, batch * 10_000 + 9_999).stream()
-              .map(task -> task.toBuilder().sleepMs(1L).build())
-              .toList());
+      refused.addAll(
+          sendToAFullLane(
+              frames(batch * 10_000, batch * 10_000 + 9_999).stream()
+                  .map(task -> task.toBuilder().sleepMs(1L).build())
+                  .toList()));
     }
     Job job = stage.jobs("frames").getFirst();
     assertThat(job.missing() + job.total()).isEqualTo(70_000);
-    stage.world.machines().forEach(Machine::crash);
-    assertThat(
-            stage.world.machines().stream()
-                .mapToLong(MissingTasksStoriesTest::bytesOfGaps)
-                .max()
-                .orElseThrow())
-        .isBetween(1L, 50_000L * 20);
+
+    TaskRequest last = refused.removeLast();
+    Lists.partition(refused, 10_000).forEach(stage::submit);
+    stage.submit(1, OTHER);
+    String follower = follow();
+    assertLacks(1, follower);
+    stage.submit(List.of(last));
+    assertSucceeds(follower);
   }
 
   @Test
-  void aPartStandsForThoseThatAreTooManyToList() {
+  void aPartMaySendVeryManyRefusedTasksAgain() {
     stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null, 4L), "b", lane(1)));
     stage.world.runForMs(1_000);
     for (int batch = 0; batch < 6; batch++) {
@@ -302,13 +308,6 @@ class MissingTasksStoriesTest {
     assertThat(stage.jobs("frames"))
         .map(Job::total, Job::missing)
         .containsExactly(tuple(60_000L, 0L));
-  }
-
-  private static long bytesOfGaps(Machine machine) {
-    return DiskImage.of(machine).rows().entrySet().stream()
-        .filter(row -> row.getKey().startsWith("48", 4))
-        .mapToLong(row -> row.getValue().length)
-        .sum();
   }
 
   private static OpenPart part(String name, long remaining, boolean last) {

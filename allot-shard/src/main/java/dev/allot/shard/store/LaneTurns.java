@@ -1,0 +1,60 @@
+package dev.allot.shard.store;
+
+import dev.allot.env.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A shard's work on jobs: calls, letters and chores. It is bulk work, in steps of bounded size, and
+ * lanes take turns at it by the time that their steps take. So one lane's delays only that lane.
+ */
+public final class LaneTurns {
+  /** A lane has one turn at all the shards of a peer. */
+  private record Owner(int lane) {}
+
+  private record Step(String what, Runnable work) {}
+
+  private record Line(Deque<Step> urgent, Deque<Step> others) {}
+
+  private final ShardBatch batch;
+  private final Loop loop;
+  private final Map<Integer, Line> lines = new HashMap<>();
+
+  /** The loop must close with the shard. */
+  public LaneTurns(ShardBatch batch, Loop loop) {
+    this.batch = batch;
+    this.loop = loop;
+  }
+
+  public void take(int lane, String what, Runnable work) {
+    join(lane).others.addLast(new Step(what, work));
+  }
+
+  /** For the next step of work that has begun. */
+  public void goOn(int lane, String what, Runnable work) {
+    join(lane).others.addFirst(new Step(what, work));
+  }
+
+  /** For work that ends other work, and so must not wait behind it. */
+  public void takeFirst(int lane, String what, Runnable work) {
+    join(lane).urgent.addLast(new Step(what, work));
+  }
+
+  private Line join(int lane) {
+    Line line =
+        lines.computeIfAbsent(lane, _ -> new Line(new ArrayDeque<>(1), new ArrayDeque<>(1)));
+    // Together they count as one owner, or many lanes would crowd out the intake of tasks.
+    loop.inBulk(new Owner(lane), 1.0 / lines.size(), () -> step(lane, line));
+    return line;
+  }
+
+  private void step(int lane, Line line) {
+    Step step = line.urgent.isEmpty() ? line.others.removeFirst() : line.urgent.removeFirst();
+    if (line.urgent.isEmpty() && line.others.isEmpty()) {
+      lines.remove(lane);
+    }
+    batch.guarded(step.work);
+  }
+}
