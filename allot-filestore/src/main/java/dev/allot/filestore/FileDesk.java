@@ -6,6 +6,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.FileRules;
+import dev.allot.api.FileSet;
 import dev.allot.api.JobInput;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Task;
@@ -25,6 +27,8 @@ import dev.allot.task.Outcome;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -43,7 +47,8 @@ public final class FileDesk {
   private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MOST_GRANTS = 20_000;
-  private static final int MOST_DIGESTS = 200_000;
+  private static final int HEAP_PARTS_OF_DIGESTS = 16;
+  private static final int BYTES_PER_SET = 256;
 
   private record Holder(long disk, String task, int attempt, long lane) {}
 
@@ -79,11 +84,14 @@ public final class FileDesk {
           .softValues()
           .expireAfterAccess(Duration.ofMinutes(2))
           .build();
-  private final Cache<String, Set<String>> piecesBySet =
+
+  /** The sorted starts of the digests. To match 64 given bits of one is out of anybody's reach. */
+  private final Cache<String, long[]> piecesBySet =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
-          .maximumWeight(MOST_DIGESTS)
-          .<String, Set<String>>weigher((_, pieces) -> 1 + pieces.size())
+          .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_PARTS_OF_DIGESTS)
+          .<String, long[]>weigher((_, pieces) -> BYTES_PER_SET + Long.BYTES * pieces.length)
+          .expireAfterAccess(Duration.ofMinutes(2))
           .build();
 
   FileDesk(
@@ -136,9 +144,9 @@ public final class FileDesk {
           Result.of(depots.apply(readable(worker, of, set).lane).set(set));
       case FileCall.GetPiece(ForAttempt of, String set, String piece) -> {
         LaneDepot depot = depots.apply(readable(worker, of, set).lane);
-        if (!Loading.get(
-                piecesBySet, set, () -> Set.copyOf(FileSets.read(depot.set(set)).pieces().keySet()))
-            .contains(piece)) {
+        long[] pieces =
+            Loading.get(piecesBySet, set, () -> startsOf(FileSets.read(depot.set(set))));
+        if (!FileRules.isDigest(piece) || Arrays.binarySearch(pieces, startOf(piece)) < 0) {
           throw forbidden("the piece is none of that set's");
         }
         yield Result.of(depot.piece(piece));
@@ -162,6 +170,18 @@ public final class FileDesk {
       case FileCall.PutOutput(EndedStream stream, List<Runner.Output> pieces) ->
           keep(worker, stream, pieces);
     };
+  }
+
+  private static long[] startsOf(FileSet set) {
+    return set.entries().stream()
+        .flatMap(entry -> entry.digests().stream())
+        .mapToLong(FileDesk::startOf)
+        .sorted()
+        .toArray();
+  }
+
+  private static long startOf(String digest) {
+    return HexFormat.fromHexDigitsToLong(digest, 0, 2 * Long.BYTES);
   }
 
   private LaneDepot collectorOf(Grant grant) {

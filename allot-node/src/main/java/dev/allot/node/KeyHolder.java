@@ -89,6 +89,14 @@ final class KeyHolder implements Front {
               files == null ? null : files.newDesk(),
               node.log());
       node.network().streams().serveDeskWith(desk::serve);
+      Runnable tellDesk =
+          () -> {
+            View view = node.peer().view();
+            if (view != null) {
+              desk.follow(view);
+            }
+          };
+      loop.execute(() -> loop.closeEveryTurnWith(tellDesk));
     }
     List<Route> routes =
         new ArrayList<>(

@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
+import dev.allot.api.ApiException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
@@ -22,6 +25,7 @@ import dev.allot.membership.message.MembershipMessage;
 import dev.allot.node.desk.DeskClient;
 import dev.allot.node.desk.OwnCredential;
 import dev.allot.node.desk.WorkerAuthority;
+import dev.allot.node.net.Relay;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.stream.MemberDoor;
 import dev.allot.node.tls.PeerTls;
@@ -180,6 +184,27 @@ class JoinTokenTest extends JoinedPool {
         .isAfter(first.getNotAfter().toInstant().plus(Duration.ofDays(39)));
     assertThat(call("GET", "/v1/tasks/" + id, "").get("attempts").asInt()).isEqualTo(1);
     assertThatThrownBy(() -> start(worker(1))).hasMessageContaining("'fleet' has expired");
+  }
+
+  @Test
+  void aCallLeavesAStablePeerThatTheViewNoLongerTrusts() throws Exception {
+    var own = new WorkerAuthority(PoolKey.load(folder.resolve("key"))::identities, Sealer.NONE);
+    own.signForItself();
+    var relay = new Relay(join.getFirst());
+    opened.push(relay);
+    var desks = new DeskClient(freeAddress(), join);
+    opened.push(desks);
+    desks.trust(List.of(relay.address()));
+    eventually(() -> desks.useFiles(own, new FileCall.ProbeStore()).hitch() == null);
+    relay.silence();
+    var unknown = new FileCall.ForAttempt("1-1-1", 1, 1, List.of());
+    var call = new FutureTask<>(() -> desks.useFiles(own, new FileCall.GetSet(unknown, "")));
+    Thread.startVirtualThread(call);
+    assertThatThrownBy(() -> call.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+    desks.trust(join);
+
+    assertThatThrownBy(() -> call.get(60, TimeUnit.SECONDS)).hasCauseInstanceOf(ApiException.class);
   }
 
   @Test

@@ -15,12 +15,16 @@ import dev.allot.log.Log;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
 import dev.allot.node.tls.RefusedWorkerException;
+import dev.allot.view.Member;
+import dev.allot.view.View;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,10 @@ public final class Desk {
 
   private static final Duration OF_STRANGER = Duration.ofSeconds(5);
   private static final Duration OF_TRANSFER = Duration.ofSeconds(60);
+
+  /** A worker that has vanished must not keep its turns. */
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(5);
+
   static final Duration IDLE = Duration.ofSeconds(30);
 
   private final WorkerAuthority authority;
@@ -53,6 +61,8 @@ public final class Desk {
       CacheBuilder.newBuilder()
           .weakValues()
           .build(CacheLoader.from(() -> new Semaphore(TURNS_OF_A_WORKER, true)));
+  private final Map<DeskLine, Long> disksByLine = new ConcurrentHashMap<>();
+  private @Nullable View view;
 
   /** {@code refreshView} waits for the pool's latest view, or throws {@link ApiException}. */
   public Desk(WorkerAuthority authority, Runnable refreshView, @Nullable FileDesk files, Log log) {
@@ -62,9 +72,29 @@ public final class Desk {
     this.log = log;
   }
 
+  /** Call it on the loop. It hangs up on the workers that the view has stopped trusting. */
+  @SuppressWarnings("ReferenceEquality")
+  public void follow(View next) {
+    View last = view;
+    view = next;
+    if (last != null && last != next) {
+      disksByLine.forEach(
+          (line, disk) -> {
+            if (trusts(last, disk) && !trusts(next, disk)) {
+              line.close();
+            }
+          });
+    }
+  }
+
+  private static boolean trusts(View view, long disk) {
+    Member worker = view.roster().onDisk(disk);
+    return worker != null && worker.sound();
+  }
+
   /** Call it on the channel's thread. */
   public void serve(Channel channel) {
-    var line = new DeskLine(channel);
+    var line = new DeskLine(channel, LONGEST_STALL);
     channel.pipeline().addLast(line);
     try {
       X509Certificate caller = PeerTls.certificateOf(channel);
@@ -79,6 +109,8 @@ public final class Desk {
       Credential worker = holderOf(caller);
       if (worker == null) {
         serveOnce(line, caller);
+      } else {
+        disksByLine.put(line, worker.disk());
       }
       while (worker != null) {
         serveNext(line, caller, worker);
@@ -87,6 +119,8 @@ public final class Desk {
       // The caller tries again.
     } catch (RuntimeException e) {
       log.sayRarely("desk", "dropped a worker's call: " + e);
+    } finally {
+      disksByLine.remove(line);
     }
   }
 
@@ -122,6 +156,9 @@ public final class Desk {
     own.acquireUninterruptibly();
     fileTurns.acquireUninterruptibly();
     try {
+      if (!line.channel.isActive()) {
+        throw new IOException("it hung up");
+      }
       DeskCall call = small != null ? small : line.read(length, DeskCall.class, OF_TRANSFER);
       line.write(answer(call, caller, worker), OF_TRANSFER);
     } finally {

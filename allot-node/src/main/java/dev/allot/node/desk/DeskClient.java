@@ -36,7 +36,9 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,6 +53,7 @@ public final class DeskClient implements AutoCloseable {
   private static final Duration OF_DIAL = Duration.ofSeconds(5);
   private static final Duration OF_CERTIFICATE = Duration.ofSeconds(15);
   private static final Duration OF_FILES = Duration.ofMinutes(2);
+  private static final Duration OF_PROBE = Duration.ofSeconds(10);
   private static final int MOST_PEERS_TRIED = 4;
 
   private final EventLoopGroup thread = Threads.eventLoop("desk");
@@ -58,6 +61,7 @@ public final class DeskClient implements AutoCloseable {
   private final List<Address> seeds;
   private final Semaphore turns = new Semaphore(CALLS_AT_ONCE, true);
   private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
+  private final Map<DeskLine, Address> busy = new ConcurrentHashMap<>();
   private final AtomicInteger turn = new AtomicInteger(new SecureRandom().nextInt(1 << 16));
   private final LoadingCache<Identity, SslContext> contexts =
       CacheBuilder.newBuilder().maximumSize(1).build(CacheLoader.from(PeerTls::forDesk));
@@ -84,12 +88,37 @@ public final class DeskClient implements AutoCloseable {
       return;
     }
     view = next;
-    List<Address> stable =
-        next.roster().stable().stream().filter(Member::sound).map(Member::address).toList();
+    trust(next.roster().stable().stream().filter(Member::sound).map(Member::address).toList());
+  }
+
+  /** It hangs up on all others. */
+  public void trust(List<Address> stable) {
+    List<Address> before = members;
     members = stable;
-    if (usual != null && !stable.contains(usual)) {
+    Stream.concat(before.stream(), Stream.ofNullable(usual))
+        .filter(peer -> !stable.contains(peer))
+        .forEach(this::giveUp);
+  }
+
+  /** The calls that wait for that peer go on with another. */
+  private void giveUp(Address peer) {
+    if (peer.equals(usual)) {
       usual = null;
     }
+    busy.forEach(
+        (line, to) -> {
+          if (to.equals(peer)) {
+            line.close();
+          }
+        });
+  }
+
+  /** A seed may be the very peer that has fallen silent. */
+  private Address nextMember() {
+    List<Address> sound = members;
+    return sound.isEmpty()
+        ? nextPeer()
+        : sound.get(Math.floorMod(turn.getAndIncrement(), sound.size()));
   }
 
   /** The members may all have moved. */
@@ -121,7 +150,7 @@ public final class DeskClient implements AutoCloseable {
     }
     try {
       for (int tries = 1; ; tries++) {
-        Address peer = requireNonNullElseGet(usual, this::nextPeer);
+        Address peer = requireNonNullElseGet(usual, this::nextMember);
         usual = peer;
         try {
           DeskCall.Verdict verdict = callAgain(peer, keyring.own(), trusted, use);
@@ -138,7 +167,7 @@ public final class DeskClient implements AutoCloseable {
           }
         }
         if (peer.equals(usual)) {
-          usual = null;
+          giveUp(peer);
         }
       }
     } finally {
@@ -148,7 +177,7 @@ public final class DeskClient implements AutoCloseable {
 
   /** On a connection that is kept for the next call. */
   private DeskCall.Verdict callAgain(
-      Address peer, Identity own, Predicate<X509Certificate> trusted, DeskCall call)
+      Address peer, Identity own, Predicate<X509Certificate> trusted, DeskCall.UseFiles call)
       throws IOException, CertificateException {
     Idle kept;
     while ((kept = idle.pollFirst()) != null
@@ -156,13 +185,19 @@ public final class DeskClient implements AutoCloseable {
       kept.line().close();
     }
     DeskLine line = kept != null ? kept.line() : dial(peer, own, trusted);
+    busy.put(line, peer);
     try {
-      DeskCall.Verdict verdict = exchange(line, call, OF_FILES);
+      if (!members.isEmpty() && !members.contains(peer)) {
+        throw new IOException("the pool suspects it");
+      }
+      DeskCall.Verdict verdict = exchange(line, call, call.takesTurn() ? OF_FILES : OF_PROBE);
       idle.addFirst(new Idle(line, peer, own, System.nanoTime()));
       return verdict;
     } catch (IOException e) {
       line.close();
       throw e;
+    } finally {
+      busy.remove(line);
     }
   }
 
@@ -195,7 +230,7 @@ public final class DeskClient implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     SslHandler handler = tls.newHandler(channel.alloc());
-                    var line = new DeskLine(channel);
+                    var line = new DeskLine(channel, OF_FILES);
                     channel.pipeline().addLast(handler, line);
                     handler
                         .handshakeFuture()

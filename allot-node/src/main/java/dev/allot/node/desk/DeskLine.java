@@ -36,21 +36,26 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
   /** A set's list, or a job's, is the largest. */
   static final int MOST_BYTES = 256 << 20;
 
+  private static final int BYTES_PER_WRITE = 64 << 10;
+
   final Channel channel;
+  private final Duration longestStall;
+  private volatile long heardAtNanos;
 
   // These are for the channel's thread.
   private final Deque<ByteBuffer> arrived = new ArrayDeque<>();
   private @Nullable ByteBuffer wanted;
   private CompletableFuture<byte[]> filled = new CompletableFuture<>();
 
-  /** Call it on the channel's thread. */
-  DeskLine(Channel channel) {
+  /** Call it on the channel's thread. A frame fails if none of it moves for the longest stall. */
+  DeskLine(Channel channel, Duration longestStall) {
+    this.longestStall = longestStall;
     this.channel = channel;
     channel.config().setAutoRead(false);
   }
 
   int readLength(int most, Duration patience) throws IOException {
-    int length = Ints.fromByteArray(read(Integer.BYTES, patience));
+    int length = Ints.fromByteArray(await(ask(Integer.BYTES), patience));
     if (length < 0 || length > most) {
       throw new ProtocolException("it sent a frame of " + length + " bytes");
     }
@@ -70,6 +75,27 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
   }
 
   private byte[] read(int length, Duration patience) throws IOException {
+    long endNanos = System.nanoTime() + patience.toNanos();
+    Future<byte[]> whole = ask(length);
+    while (true) {
+      long heard = heardAtNanos;
+      try {
+        return await(whole, stepUntil(endNanos));
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof TimeoutException)
+            || heard == heardAtNanos
+            || System.nanoTime() - endNanos >= 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Duration stepUntil(long endNanos) {
+    return Duration.ofNanos(Math.min(longestStall.toNanos(), endNanos - System.nanoTime()));
+  }
+
+  private Future<byte[]> ask(int length) {
     var whole = new CompletableFuture<byte[]>();
     channel
         .eventLoop()
@@ -79,15 +105,18 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
               wanted = ByteBuffer.allocate(length);
               fill();
             });
-    return await(whole, patience);
+    return whole;
   }
 
   void write(Object value, Duration patience) throws IOException {
     byte[] bytes = Codec.PLAIN.encode(value);
-    var _ =
-        await(
-            channel.writeAndFlush(Unpooled.wrappedBuffer(Ints.toByteArray(bytes.length), bytes)),
-            patience);
+    long endNanos = System.nanoTime() + patience.toNanos();
+    var _ = channel.write(Unpooled.wrappedBuffer(Ints.toByteArray(bytes.length)));
+    for (int at = 0; at < bytes.length; at += BYTES_PER_WRITE) {
+      ByteBuf part =
+          Unpooled.wrappedBuffer(bytes, at, Math.min(BYTES_PER_WRITE, bytes.length - at));
+      var _ = await(channel.writeAndFlush(part), stepUntil(endNanos));
+    }
   }
 
   static <T> T await(Future<T> work, Duration patience) throws IOException {
@@ -125,6 +154,7 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
+    heardAtNanos = System.nanoTime();
     // A copy needs no release, whichever end closes first.
     arrived.add(ByteBuffer.wrap(ByteBufUtil.getBytes((ByteBuf) bytes)));
     ReferenceCountUtil.release(bytes);
@@ -143,6 +173,8 @@ final class DeskLine extends ChannelInboundHandlerAdapter implements AutoCloseab
 
   @Override
   public void close() {
-    var _ = channel.close();
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    // It goes past TLS, which would first wait for all that is unsent.
+    var _ = first == null ? channel.close() : first.close();
   }
 }

@@ -12,14 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Forwards TCP to one address, and can lose its connections' bytes as a broken path would. */
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
   private final ServerSocket port = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
   private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
   private final Set<Socket> silenced = ConcurrentHashMap.newKeySet();
 
   private volatile Address target;
 
-  Relay(Address target) throws IOException {
+  public Relay(Address target) throws IOException {
     this.target = target;
     Thread.startVirtualThread(this::accept);
   }
@@ -29,12 +29,12 @@ final class Relay implements AutoCloseable {
     target = newTarget;
   }
 
-  Address address() {
+  public Address address() {
     return new Address("127.0.0.1", port.getLocalPort());
   }
 
   /** The open connections stay open and carry nothing. New ones work. */
-  void silence() {
+  public void silence() {
     silenced.addAll(sockets);
   }
 

@@ -1,0 +1,63 @@
+package dev.allot.filestore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.allot.api.FileSet;
+import dev.allot.api.Task;
+import dev.allot.env.Credential;
+import dev.allot.files.FileSets;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class FileDeskTest extends StoreCase {
+  private static final ObjectKeys KEYS = new ObjectKeys(1);
+
+  @Test
+  @Tag("sweep")
+  void largeSetsThatAreFetchedTogetherAreEachReadOnce() throws IOException {
+    send("0");
+    List<String> sets = new ArrayList<>();
+    for (String folder : List.of("a", "b", "c")) {
+      byte[] json =
+          FileSets.write(
+              new FileSet(
+                  IntStream.range(0, 70_000)
+                      .mapToObj(
+                          i -> FileSet.Entry.file(folder + i, 1, false, List.of(digest("" + i))))
+                      .toList()));
+      sets.add(FileSets.digest(json));
+      store.put(KEYS.set(sets.getLast()), json);
+    }
+    Task task =
+        task("1", "running", "'attempts': 1, 'send': ['" + String.join("', '", sets) + "']");
+    var reads = new AtomicInteger();
+    inject(
+        (_, key, real) -> {
+          reads.addAndGet(key.contains("/sets/") ? 1 : 0);
+          return real.call();
+        });
+    PoolFacts withTask =
+        Reflection.newProxy(
+            PoolFacts.class,
+            (_, method, arguments) ->
+                method.getName().equals("task") ? task : method.invoke(pool, arguments));
+    var desk = new FileDesk(this::depot, store, null, null, withTask);
+
+    for (int round = 0; round < 3; round++) {
+      for (String set : sets) {
+        var call =
+            new FileCall.GetPiece(new FileCall.ForAttempt("1", 1, 1, List.of()), set, digest("0"));
+        assertThat(desk.serve(Credential.OF_POOL_KEY, call).bytes()).asString(UTF_8).isEqualTo("0");
+      }
+    }
+
+    assertThat(reads).hasValue(sets.size());
+  }
+}
