@@ -1195,6 +1195,26 @@ paths:
             application/octet-stream:
               schema: {type: string, format: binary}
         default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putSmallBackupObjects
+      summary: Puts several back at once.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [pool, objects]
+              properties:
+                pool: {type: string, description: That of the backup's head.}
+                objects: {type: object, maxProperties: 100, additionalProperties: {type: string, contentEncoding: base64}, description: The bytes of each by its key.}
+      responses:
+        "200":
+          description: They are stored.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/backup/saved:
     post:
       operationId: backupSaved

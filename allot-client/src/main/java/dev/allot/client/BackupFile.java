@@ -213,12 +213,21 @@ public final class BackupFile implements Closeable {
     }
   }
 
+  /** It is 0 if the object is missing. */
+  long sizeOf(Listed object) {
+    String name = ObjectFolder.nameOf(object.digest());
+    if (manifest.files() == Place.FOLDER) {
+      return beside.root().resolve(name).toFile().length();
+    }
+    ZipEntry entry = zip.getEntry(name);
+    return entry == null ? 0 : entry.getSize();
+  }
+
   /** Throws a {@link ZipException} if the object is missing or damaged. */
   void withBytes(Listed object, Parallel.Step<byte[]> action) throws IOException {
     String name = ObjectFolder.nameOf(object.digest());
     boolean inside = manifest.files() == Place.INSIDE;
-    long size = inside ? entry(name).getSize() : beside.root().resolve(name).toFile().length();
-    int permits = Math.clamp(size, 0, MOST_BYTES_AT_ONCE);
+    int permits = Math.clamp(sizeOf(object), 0, MOST_BYTES_AT_ONCE);
     heap.acquireUninterruptibly(permits);
     try {
       byte[] bytes = inside ? readWhole(name) : beside.get(object.digest());

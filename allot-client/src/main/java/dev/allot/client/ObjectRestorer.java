@@ -7,6 +7,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.files.Parallel;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -22,12 +23,15 @@ final class ObjectRestorer {
   /** The peer reads each of them. */
   private static final int COMPARED_PER_CALL = 48;
 
+  private static final int MOST_SMALL_BYTES = 32 << 10;
+
   private final Failover failover;
   private final BackupFile file;
   private final String pool;
   private final AtomicLong put = new AtomicLong();
   private final AtomicLong damaged = new AtomicLong();
   private volatile @Nullable String damage;
+  private volatile boolean putsMany = true;
 
   ObjectRestorer(Failover failover, BackupFile file) {
     this.failover = failover;
@@ -45,23 +49,53 @@ final class ObjectRestorer {
           "the backup has lost %d of the objects that the file store lacked, and the other %d were put there: %s. A store that was empty stays away until you run this again, with a sound backup or with --skip-lost"
               .formatted(damaged.get(), put.get(), damage));
     }
-    try {
-      failover.send(Call.idempotentPost(ObjectSaver.OBJECTS + "/filled", Map.of("pool", pool)));
-    } catch (ApiException e) {
-      // A peer of 0.9.0 has put the store in use already.
-      if (e.error().code() != ApiError.Code.NOT_FOUND) {
-        throw e;
-      }
-    }
+    // A peer of 0.9.0 has put the store in use already.
+    var _ = isKnown(Call.idempotentPost(ObjectSaver.OBJECTS + "/filled", Map.of("pool", pool)));
     return put.get();
   }
 
   private void restore(List<BackupFile.Listed> objects) throws IOException {
-    Queue<BackupFile.Listed> missing = new ConcurrentLinkedQueue<>();
+    Queue<BackupFile.Listed> rest = new ConcurrentLinkedQueue<>();
     Parallel.forEach(
         objects.stream().gather(Gatherers.windowFixed(COMPARED_PER_CALL)).toList(),
-        some -> missing.addAll(missing(some)));
-    Parallel.forEach(List.copyOf(missing), this::put);
+        some -> rest.addAll(putSmall(missing(some))));
+    Parallel.forEach(List.copyOf(rest), this::putAlone);
+  }
+
+  /** Returns those that must be put alone. */
+  private List<BackupFile.Listed> putSmall(List<BackupFile.Listed> objects) throws IOException {
+    Map<String, byte[]> small = new HashMap<>();
+    for (BackupFile.Listed object : objects) {
+      try {
+        if (putsMany && file.sizeOf(object) <= MOST_SMALL_BYTES) {
+          file.withBytes(object, bytes -> small.put(object.key(), bytes));
+        }
+      } catch (ZipException _) {
+        // It is counted when it is put alone.
+      }
+    }
+    var body = Map.of("pool", pool, "objects", small);
+    if (!small.isEmpty()
+        && !isKnown(
+            new Call("PUT", ObjectSaver.OBJECTS + "/small", body, ObjectSaver.HOLD, true))) {
+      putsMany = false;
+      return objects;
+    }
+    put.addAndGet(small.size());
+    return objects.stream().filter(object -> !small.containsKey(object.key())).toList();
+  }
+
+  /** Sends a call that a peer of 0.9.0 lacks. */
+  private boolean isKnown(Call call) {
+    try {
+      failover.send(call);
+      return true;
+    } catch (ApiException e) {
+      if (e.error().code() != ApiError.Code.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private List<BackupFile.Listed> missing(List<BackupFile.Listed> objects) {
@@ -83,7 +117,7 @@ final class ObjectRestorer {
         .toList();
   }
 
-  private void put(BackupFile.Listed object) throws IOException {
+  private void putAlone(BackupFile.Listed object) throws IOException {
     try {
       file.withBytes(
           object,

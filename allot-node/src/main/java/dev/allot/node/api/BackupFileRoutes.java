@@ -3,6 +3,7 @@ package dev.allot.node.api;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.allot.api.ApiError;
@@ -62,6 +63,8 @@ final class BackupFileRoutes {
 
   private record Wanted(List<String> keys) {}
 
+  private record Small(String pool, Map<String, String> objects) {}
+
   private record Filled(String pool) {}
 
   private interface Work {
@@ -84,6 +87,7 @@ final class BackupFileRoutes {
         Route.delete("/v1/backup/leases/{lease}", Access.ADMIN, in -> lease(in, false)),
         Route.post("/v1/backup/objects/missing", Access.ADMIN, this::missing),
         Route.post("/v1/backup/objects/small", Access.ADMIN, this::small),
+        Route.put("/v1/backup/objects/small", Access.ADMIN, this::putSmall),
         Route.post("/v1/backup/objects/filled", Access.ADMIN, this::filled),
         Route.put("/v1/backup/objects", Access.ADMIN, this::put)
             .withQuery("key", "pool")
@@ -195,7 +199,27 @@ final class BackupFileRoutes {
     return asAdmin(
         request,
         () -> {
-          target().put(pool, key, request.body());
+          target().put(pool, Map.of(key, request.body()));
+          return ApiResponse.json(Map.of());
+        });
+  }
+
+  private CompletableFuture<ApiResponse> putSmall(ApiRequest request) {
+    Small sent = request.json(Small.class);
+    String pool = ApiRequest.required(sent.pool(), "pool");
+    if (ApiRequest.required(sent.objects(), "objects").size() > MOST_KEYS) {
+      throw ApiException.invalid("objects: at most " + MOST_KEYS);
+    }
+    sent.objects().keySet().forEach(BackupStore::requireKey);
+    return asAdmin(
+        request,
+        () -> {
+          target()
+              .put(
+                  pool,
+                  Map.copyOf(
+                      Maps.transformValues(
+                          sent.objects(), text -> BackupRoutes.bytesOf(text, "objects"))));
           return ApiResponse.json(Map.of());
         });
   }

@@ -146,7 +146,7 @@ final class BackupRoutes {
     return atMs == null ? state : BackupCodec.encode(SavedConfig.decode(state).begunAt(atMs));
   }
 
-  private static byte[] bytesOf(@Nullable String base64, String field) {
+  static byte[] bytesOf(@Nullable String base64, String field) {
     try {
       return Base64.getDecoder().decode(ApiRequest.required(base64, field));
     } catch (IllegalArgumentException _) {

@@ -37,7 +37,7 @@ class LateRequestsTest {
           Map.entry("/v1/backup/objects", "names its content"),
           Map.entry("/v1/backup/objects/missing", "acts only on a store that has no pool"),
           Map.entry("/v1/backup/objects/filled", "acts only on a store that is being filled"),
-          Map.entry("/v1/backup/objects/small", "changes nothing"),
+          Map.entry("/v1/backup/objects/small", "changes nothing, or names its content"),
           Map.entry("/v1/backup/saved", "names a backup"),
           Map.entry("/v1/restore", "acts only where there is no pool"),
           Map.entry("/v1/refill", "acts only on shards that have no rows"),

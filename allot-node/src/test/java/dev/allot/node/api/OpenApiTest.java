@@ -61,6 +61,7 @@ class OpenApiTest {
           Map.entry("missingBackupObjects", "{\"pool\": \"1\", \"digests\": {}}"),
           Map.entry("filledBackupObjects", "{\"pool\": \"1\"}"),
           Map.entry("smallBackupObjects", "{\"keys\": [\"lanes/1/output/1-1-1.1_1.stdout\"]}"),
+          Map.entry("putSmallBackupObjects", "{\"pool\": \"1\", \"objects\": {}}"),
           Map.entry("restore", "{\"state\": \"AA==\"}"),
           Map.entry("refill", "{\"state\": \"AA==\", \"shards\": [1]}"),
           Map.entry(
