@@ -2,6 +2,7 @@ package dev.allot.filestore;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /**
  * Holds up deletions while a backup copies objects, as its rows may name some that the pool has
@@ -10,6 +11,7 @@ import java.time.Duration;
  */
 final class BackupLeases {
   private static final String FOLDER = "backups/";
+  private static final Pattern KEY = Pattern.compile(FOLDER + "[0-9a-f-]{1,64}");
 
   /** Clients renew several times as often. */
   static final long LASTS_MS = Duration.ofMinutes(2).toMillis();
@@ -21,14 +23,20 @@ final class BackupLeases {
   }
 
   static void requireNone(ObjectStore store, long storeTimeMs) throws IOException {
-    for (ObjectStore.Listed lease : store.list(FOLDER)) {
-      if (lease.writtenAtMs() > storeTimeMs - LASTS_MS) {
-        throw new IOException("a backup is copying them");
-      }
-      // Its client has gone, unless it has just renewed it.
-      if (lease.writtenAtMs() < storeTimeMs - LaneSweep.LONGEST_GRACE_MS) {
-        store.delete(lease.key());
-      }
-    }
+    store.forEach(
+        FOLDER,
+        lease -> {
+          // An operator may well keep backups in a folder of that name.
+          if (lease.bytes() != 1 || !KEY.matcher(lease.key()).matches()) {
+            return;
+          }
+          if (lease.writtenAtMs() > storeTimeMs - LASTS_MS) {
+            throw new IOException("a backup is copying them");
+          }
+          // Its client has gone, unless it has just renewed it.
+          if (lease.writtenAtMs() < storeTimeMs - LaneSweep.LONGEST_GRACE_MS) {
+            store.delete(lease.key());
+          }
+        });
   }
 }

@@ -60,10 +60,10 @@ public final class BackupStore {
     store.delete(BackupLeases.keyOf(id));
   }
 
-  /** Null if the pool's store surely has no sound copy. */
+  /** Null if the pool's store has no sound copy that it can read. */
   public byte @Nullable [] get(String key) throws IOException {
     for (String place : placesOf(key)) {
-      byte[] bytes = store.get(place);
+      byte[] bytes = readable(place);
       if (bytes != null && fits(key, bytes)) {
         return bytes;
       }
@@ -72,6 +72,14 @@ public final class BackupStore {
       throw new IOException("its object `pool` does not name this pool");
     }
     return null;
+  }
+
+  private byte @Nullable [] readable(String place) throws IOException {
+    try {
+      return CheckedRead.apartFromOutage(store, place);
+    } catch (CheckedRead.Unreadable _) {
+      return null;
+    }
   }
 
   /** Whether it has that object in at most so many bytes. */
@@ -105,7 +113,7 @@ public final class BackupStore {
         List.copyOf(digestsByKey.entrySet()),
         object -> {
           for (String place : placesOf(object.getKey())) {
-            byte[] bytes = store.get(place);
+            byte[] bytes = readable(place);
             if (bytes != null && FileSets.digest(bytes).equals(object.getValue())) {
               found.add(object.getKey());
             }
@@ -114,12 +122,17 @@ public final class BackupStore {
     return digestsByKey.keySet().stream().filter(key -> !found.contains(key)).toList();
   }
 
-  public void put(String original, String key, byte[] bytes) throws IOException {
-    if (!fits(key, bytes)) {
-      throw ApiException.invalid("key: the body's SHA-256 is " + FileSets.digest(bytes));
-    }
+  public void put(String original, Map<String, byte[]> objects) throws IOException {
+    objects.forEach(
+        (key, bytes) -> {
+          if (!fits(key, bytes)) {
+            throw ApiException.invalid("key: the body's SHA-256 is " + FileSets.digest(bytes));
+          }
+        });
     requireOwn(original);
-    store.put(placesOf(key).getLast(), bytes);
+    Parallel.forEach(
+        List.copyOf(objects.entrySet()),
+        object -> store.put(placesOf(object.getKey()).getLast(), object.getValue()));
   }
 
   /** Only now may peers take an object that the store lacks for lost. */

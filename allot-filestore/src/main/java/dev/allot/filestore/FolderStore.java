@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Streams;
 import dev.allot.files.Slices;
 import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,10 +22,11 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record FolderStore(Path root) implements ObjectStore {
   static final String DRAFT = "draft";
+  private static final int OBJECTS_PER_PAGE = 1_000;
+  private static final Cleaner CLEANER = Cleaner.create();
   private static final Set<OpenOption> READ = Set.of(StandardOpenOption.READ);
 
   @SuppressWarnings("StreamResourceLeak") // The caller closes it.
@@ -130,27 +136,82 @@ public record FolderStore(Path root) implements ObjectStore {
     }
   }
 
-  /** Each folder is a page. */
   @Override
   public Pages pages(String prefix) {
-    Deque<String> ahead = new ArrayDeque<>(List.of(prefix));
-    return () -> ahead.isEmpty() ? null : page(ahead.pop(), ahead::push);
+    return new Walk(prefix);
   }
 
-  private List<Listed> page(String prefix, Consumer<String> folders) throws IOException {
-    List<Listed> objects = new ArrayList<>();
-    try (var top = openFor(prefix)) {
-      for (String name : names(top, prefix)) {
-        // A draft may have gone.
-        BasicFileAttributes file = attributes(top, prefix + name);
-        if (file != null && file.isDirectory()) {
-          folders.accept(prefix + name + "/");
-        } else if (file != null) {
-          objects.add(new Listed(prefix + name, file.size(), file.lastModifiedTime().toMillis()));
+  /** A folder may have millions of objects, so it stays open from one page to the next. */
+  private final class Walk implements Pages {
+    private final Deque<String> ahead = new ArrayDeque<>();
+    private String folder = "";
+    private Iterator<Path> entries = Collections.emptyIterator();
+
+    /** A reader may stop at any page. */
+    private Cleaner.Cleanable closer = () -> {};
+
+    Walk(String prefix) {
+      ahead.add(prefix);
+    }
+
+    @Override
+    public @Nullable List<Listed> next() throws IOException {
+      try {
+        if (!entries.hasNext() && ahead.isEmpty()) {
+          return null;
         }
+        try (var top = openFor("")) {
+          if (!entries.hasNext()) {
+            enter(top, ahead.pop());
+          }
+          return page(top);
+        }
+      } catch (DirectoryIteratorException e) {
+        throw e.getCause();
+      } finally {
+        Reference.reachabilityFence(this);
       }
     }
-    return objects;
+
+    @SuppressWarnings("StreamResourceLeak") // Its closer does that.
+    private void enter(SecureDirectoryStream<Path> top, String prefix) throws IOException {
+      try {
+        DirectoryStream<Path> open = top.newDirectoryStream(Path.of(prefix));
+        closer = CLEANER.register(this, closing(open));
+        folder = prefix;
+        entries = open.iterator();
+      } catch (NoSuchFileException _) {
+        // It has no objects.
+      }
+    }
+
+    private List<Listed> page(SecureDirectoryStream<Path> top) throws IOException {
+      List<Listed> objects = new ArrayList<>();
+      while (objects.size() < OBJECTS_PER_PAGE && entries.hasNext()) {
+        String key = folder + entries.next().getFileName();
+        // A draft may have gone.
+        BasicFileAttributes file = attributes(top, key);
+        if (file != null && file.isDirectory()) {
+          ahead.push(key + "/");
+        } else if (file != null) {
+          objects.add(new Listed(key, file.size(), file.lastModifiedTime().toMillis()));
+        }
+      }
+      if (!entries.hasNext()) {
+        closer.clean();
+      }
+      return objects;
+    }
+  }
+
+  private static Runnable closing(DirectoryStream<Path> folder) {
+    return () -> {
+      try {
+        folder.close();
+      } catch (IOException _) {
+        // It was only read.
+      }
+    };
   }
 
   @Override

@@ -62,16 +62,13 @@ public final class LaneDepot implements InputDepot {
   }
 
   /**
-   * For what this task collects. A short retention can pass before its result is recorded, as in a
-   * long upload or an outage, so the store is then told whose set it is.
+   * For what this task collects. Its set may grow old before its result is recorded, as in a long
+   * upload or an outage, so the store is told whose set it is.
    *
    * @param reserved is empty at first, and the same for each try
    */
   LaneDepot collectingFor(String taskId, long acceptedAtMs, Set<String> reserved) {
-    String keeper =
-        lane.retentionMs() >= LaneSweep.LONGEST_GRACE_MS
-            ? null
-            : keys.outputs(taskId, acceptedAtMs);
+    String keeper = keys.outputs(taskId, acceptedAtMs);
     return new LaneDepot(store, quotas, safe, heap, lane, reserved, keeper);
   }
 
@@ -164,8 +161,12 @@ public final class LaneDepot implements InputDepot {
       return size != null;
     }
     quotas.waive(lane, keys.piece(digest));
-    byte[] stored = store.get(keys.piece(digest));
-    return stored != null && FileSets.digest(stored).equals(digest);
+    try {
+      byte[] stored = store.get(keys.piece(digest));
+      return stored != null && FileSets.digest(stored).equals(digest);
+    } catch (CheckedRead.Unreadable _) {
+      return false;
+    }
   }
 
   /**
@@ -277,15 +278,22 @@ public final class LaneDepot implements InputDepot {
         throw absent(kind, key, digest);
       }
       return bytes;
+    } catch (CheckedRead.Unreadable e) {
+      suspect(key, digest);
+      throw new FileSupply.NotYet(e.getMessage() + "; if that lasts, send or make its file again");
     } catch (CheckedRead.Damaged _) {
-      safe.remove(key);
-      // Or sending the file again would find it there, and mend nothing.
-      store.put(keys.suspects() + digest, new byte[1]);
+      suspect(key, digest);
       throw new ApiException(
           ApiError.Code.NOT_FOUND,
           "the file store has damaged the %s %s; send or make its file again"
               .formatted(kind, digest));
     }
+  }
+
+  /** Or sending the file again would find it there, and mend nothing. */
+  private void suspect(String key, String digest) throws IOException {
+    safe.remove(key);
+    store.put(keys.suspects() + digest, new byte[1]);
   }
 
   private ApiException absent(String kind, String key, String digest) throws IOException {

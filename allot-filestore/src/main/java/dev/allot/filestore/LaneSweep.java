@@ -60,6 +60,7 @@ final class LaneSweep {
   private final Set<Collected> inputs = new LinkedHashSet<>();
 
   private final Set<String> pinsKept = ConcurrentHashMap.newKeySet();
+  private SweepExit exit = new SweepExit();
 
   LaneSweep(ObjectStore store, PoolFacts pool, FileLane lane, long storeTimeMs, LaneCensus census) {
     this.store = store;
@@ -113,6 +114,12 @@ final class LaneSweep {
     mark(youngFromMs);
     BackupLeases.requireNone(store, storeTimeMs);
     deleteOthers();
+  }
+
+  /** A list that is left behind keeps senders from its files for long. */
+  LaneSweep endingBy(SweepExit orderly) {
+    exit = orderly;
+    return this;
   }
 
   private void deleteOthers() throws IOException {
@@ -226,6 +233,7 @@ final class LaneSweep {
     store.forEach(
         keys.sets(),
         object -> {
+          exit.check();
           needed.requireRead(object.key());
           if (object.writtenAtMs() >= setsFromMs && isFinished(object.key())) {
             needed.addListedSet(nameOf(object.key()));
@@ -257,6 +265,10 @@ final class LaneSweep {
     if (inDoubt.size() > DOOMED_AT_ONCE / 2 || (inDoubt.isEmpty() && store.has(keys.doomed()))) {
       throw new IOException("earlier deletions may still be on their way");
     }
+    exit.holdOffFor(doomed, this::deleteListed);
+  }
+
+  private void deleteListed(List<String> doomed) throws IOException {
     var list = new DoomedList(store, keys, Sets.union(Set.copyOf(doomed), inDoubt));
     try {
       mark(Math.max(youngFromMs, storeTimeMs - LONGEST_WRITE_MS));
@@ -268,9 +280,11 @@ final class LaneSweep {
     Parallel.forEach(
         doomed,
         key -> {
-          list.requireStanding();
-          if (!store.delete(key)) {
-            inDoubt.add(key);
+          if (!exit.isWanted()) {
+            list.requireStanding();
+            if (!store.delete(key)) {
+              inDoubt.add(key);
+            }
           }
         });
     doomed.clear();

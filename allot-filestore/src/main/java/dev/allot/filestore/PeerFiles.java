@@ -166,6 +166,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   @Override
   public void close() {
+    sweeper.exit.await();
     chores.shutdownNow();
     copiers.shutdownNow();
     tasks.close();

@@ -28,6 +28,8 @@ final class Sweeper {
   /** A large store is looked at more seldom. */
   private static final int REST_PER_WORK = 4;
 
+  final SweepExit exit = new SweepExit();
+
   private final WatchedStore watched;
   private final ObjectStore store;
   private final PoolFacts pool;
@@ -195,7 +197,7 @@ final class Sweeper {
         pinner.review(lane, false);
         return;
       }
-      new LaneSweep(store, pool, lane, storeTimeMs, census).run(pinner);
+      new LaneSweep(store, pool, lane, storeTimeMs, census).endingBy(exit).run(pinner);
       sweptAtMs.put(lane.identity(), nowMs());
     } catch (IOException | RuntimeException e) {
       log.sayRarely(

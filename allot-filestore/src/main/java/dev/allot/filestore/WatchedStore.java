@@ -203,6 +203,9 @@ final class WatchedStore implements ObjectStore {
   private <T extends @Nullable Object> T watched(Call<T> call) throws IOException {
     try {
       return ofCalls.during(call);
+    } catch (CheckedRead.Unreadable e) {
+      log.sayRarely("unreadable object", String.valueOf(e.getMessage()));
+      throw e;
     } catch (IOException | RuntimeException e) {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedIOException("interrupted");
@@ -249,7 +252,10 @@ final class WatchedStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    return call(() -> Optional.ofNullable(store.get(key))).orElse(null);
+    boolean ofFiles = key.contains("/pieces/") || key.contains("/sets/");
+    return call(() ->
+            Optional.ofNullable(ofFiles ? CheckedRead.apartFromOutage(store, key) : store.get(key)))
+        .orElse(null);
   }
 
   @Override

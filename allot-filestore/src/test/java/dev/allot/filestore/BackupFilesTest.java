@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.allot.exec.config.FileSupply;
 import dev.allot.view.HeldBackups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +50,44 @@ class BackupFilesTest extends StoreCase {
 
     assertThatThrownBy(this::sweep).hasMessageContaining("a backup is copying");
     assertThat(fileOf("collected")).exists();
+  }
+
+  @Test
+  void anOperatorsFilesBesideTheLeasesStay() throws IOException {
+    send("forgotten");
+    age();
+    List<String> keys = List.of("backups/000001-a.backup", "backups/objects/ab/ab", "backups/2027");
+    for (String key : keys) {
+      store.put(key, new byte[2]);
+    }
+    storeTimeMs = System.currentTimeMillis() + 2 * LaneSweep.LONGEST_GRACE_MS;
+
+    sweep();
+
+    assertThat(store.list("backups/")).hasSameSizeAs(keys);
+  }
+
+  @Test
+  @Tag("sweep")
+  void oneUnreadablePieceShutsNothingAndIsMendedByARestoreOrAResend() throws IOException {
+    send("text");
+    String key = KEYS.piece(digest("text"));
+    var bad = new AtomicBoolean(true);
+    inject(
+        (method, asked, real) -> {
+          if (asked.equals(key) && method.equals("get") && bad.get()) {
+            throw new IOException("Input/output error");
+          }
+          bad.compareAndSet(asked.equals(key) && method.equals("put"), false);
+          return real.call();
+        });
+
+    assertThatThrownBy(() -> depot(LANE).piece(digest("text")))
+        .isInstanceOf(FileSupply.NotYet.class);
+    assertThat(store.trouble()).isNull();
+    assertThat(forBackups().missing("original", Map.of(key, digest("text")))).containsExactly(key);
+    send("text");
+    assertThat(depot(LANE).piece(digest("text"))).asString(UTF_8).isEqualTo("text");
   }
 
   @Test
@@ -107,7 +149,7 @@ class BackupFilesTest extends StoreCase {
     Path mark = root.resolve(ObjectStore.MARK);
     Files.delete(mark);
     assertThat(forBackups().missing("original", objects)).containsExactly(key);
-    forBackups().put("original", key, "text".getBytes(UTF_8));
+    forBackups().put("original", Map.of(key, "text".getBytes(UTF_8)));
     assertThatThrownBy(store::recognize).hasMessageContaining("a restore is filling it");
     forBackups().filled("original");
     assertThat(mark).hasContent("pool");
@@ -115,13 +157,13 @@ class BackupFilesTest extends StoreCase {
     Files.writeString(mark, "original");
     store.unwatched().put(key, "tex?".getBytes(UTF_8));
     assertThat(forBackups().missing("original", objects)).containsExactly(key);
-    forBackups().put("original", key, "text".getBytes(UTF_8));
+    forBackups().put("original", Map.of(key, "text".getBytes(UTF_8)));
     assertThat(forBackups().missing("original", objects)).isEmpty();
     forBackups().filled("original");
     assertThat(mark).hasContent("original");
 
     Files.writeString(mark, "another");
-    assertThatThrownBy(() -> forBackups().put("original", key, "text".getBytes(UTF_8)))
+    assertThatThrownBy(() -> forBackups().put("original", Map.of(key, "text".getBytes(UTF_8))))
         .hasMessageContaining("belongs to the pool another");
   }
 

@@ -322,12 +322,14 @@ class FileStoreTest extends StoreCase {
     assertThatThrownBy(store::claim).hasMessageContaining("belongs to the pool other");
   }
 
-  @Test
-  void collectedFilesStayHoweverLateTheirResultIs() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7 * 24})
+  void collectedFilesStayHoweverLateTheirResultIs(int retentionHours) throws IOException {
+    var lane = new FileLane("a", 1, 1 << 20, retentionHours * HOUR_MS);
     tasks.add(task("1", "running", "'attempts': 1"));
     new Packer()
         .add(Files.writeString(local.resolve("file"), "made"))
-        .store(depot(LANE).collectingFor("1", 0, new HashSet<>()), Packer.Progress.NONE);
+        .store(depot(lane).collectingFor("1", 0, new HashSet<>()), Packer.Progress.NONE);
     age();
     sweep();
     assertThat(fileOf("made")).exists();

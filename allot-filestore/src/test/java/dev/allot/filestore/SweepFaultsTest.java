@@ -61,6 +61,41 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
+  void aLargeFolderIsListedInPages() throws IOException {
+    Path folder = Files.createDirectories(root.resolve(KEYS.outputs()));
+    for (int i = 0; i < 2_500; i++) {
+      Files.createFile(folder.resolve("task" + i));
+    }
+
+    assertThat(store.pages(KEYS.outputs()).next()).hasSizeLessThan(2_500);
+    assertThat(store.list(KEYS.all())).hasSize(2_500).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPeerThatLeavesInASweepWithdrawsItsList() throws IOException {
+    for (int i = 0; i < 30; i++) {
+      send("old " + i);
+    }
+    age();
+    var exit = new SweepExit();
+    inject(
+        (method, _, real) -> {
+          if (method.equals("delete") && !exit.isWanted()) {
+            Thread.startVirtualThread(exit::await);
+            while (!exit.isWanted()) {
+              Thread.onSpinWait();
+            }
+          }
+          return real.call();
+        });
+
+    new LaneSweep(store, pool, LANE, storeTimeMs, census()).endingBy(exit).run(pinner(store));
+
+    assertThat(store.has(KEYS.doomed())).isFalse();
+    assertThat(store.list(KEYS.all())).hasSizeGreaterThan(30);
+  }
+
+  @Test
   void anEmptyMountPointListsNothingAndTakesNothing() {
     var folder = new FolderStore(root);
     assertThatThrownBy(() -> unmounted(() -> folder.list("lanes/"), true))
