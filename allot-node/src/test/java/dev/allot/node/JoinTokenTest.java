@@ -11,8 +11,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Iterables;
 import dev.allot.api.ApiException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.Network;
@@ -44,8 +42,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -195,7 +195,12 @@ class JoinTokenTest extends JoinedPool {
     var desks = new DeskClient(freeAddress(), join);
     opened.push(desks);
     desks.trust(List.of(relay.address()));
-    eventually(() -> desks.useFiles(own, new FileCall.ProbeStore()).hitch() == null);
+    eventually(
+        () ->
+            send(configs.getFirst(), "GET", "/v1/backup", admin, "")
+                .body()
+                .contains("has_file_store"));
+    assertThat(desks.useFiles(own, new FileCall.ProbeStore()).hitch()).isNull();
     relay.silence();
     var unknown = new FileCall.ForAttempt("1-1-1", 1, 1, List.of());
     var call = new FutureTask<>(() -> desks.useFiles(own, new FileCall.GetSet(unknown, "")));
