@@ -39,9 +39,15 @@ class HealthTest extends RunnerCase {
   }
 
   @Test
+  void aCheckLeadsAProcessGroupOfItsOwn() throws Exception {
+    assertThat(verdict("read -r pid _ _ _ group _ </proc/$$/stat; test $group = $pid")).isNull();
+  }
+
+  @Test
   void aCheckThatHangsFailsAndIsKilledWithItsChildren() throws Exception {
     String seconds = TestRunner.uniqueSeconds();
-    var check = new HealthProgram(program("sleep " + seconds + "; true"), Duration.ofSeconds(1));
+    String withAnOrphan = "(sleep %1$s &); sleep %1$s; true".formatted(seconds);
+    var check = new HealthProgram(program(withAnOrphan), Duration.ofSeconds(1));
 
     assertThat(check.run()).endsWith("it did not end within 1 s");
     await(() -> TestRunner.sleepers(seconds).isEmpty());

@@ -9,11 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The large fields that tasks in a row have alike, as an array's elements do. It is sent and stored
  * once for them all. Their files are named by digest anyway, and a backup finds those in each task.
+ *
+ * @param lastWords the end of commands that differ before it, as an array's do by their index
  */
 @Since(7)
 public record CommonPart(
@@ -22,7 +25,8 @@ public record CommonPart(
     @Nullable Map<String, String> env,
     @Nullable String stdin,
     @Nullable String stdinBase64,
-    @Nullable Map<String, String> tags) {
+    @Nullable Map<String, String> tags,
+    @Since(8) @Nullable List<String> lastWords) {
   /** A smaller part would not pay for its rows. */
   private static final int LEAST_CHARS = 256;
 
@@ -40,8 +44,8 @@ public record CommonPart(
     }
 
     /** Null if they have too little in common. It is the same object for as long as it is equal. */
-    public @Nullable CommonPart next(TaskSpec task) {
-      CommonPart found = previous == null ? null : between(previous, task);
+    public @Nullable CommonPart next(TaskSpec task, int level) {
+      CommonPart found = previous == null ? null : between(previous, task, level);
       if (found != null && !found.equals(latest)) {
         given = found.chars() >= LEAST_CHARS ? found : null;
       }
@@ -51,16 +55,33 @@ public record CommonPart(
     }
   }
 
-  private static CommonPart between(TaskSpec earlier, TaskSpec task) {
+  private static CommonPart between(TaskSpec earlier, TaskSpec task, int level) {
     ProcessSpec one = earlier.process();
     ProcessSpec other = task.process();
+    List<String> command = ifEqual(one.command(), other.command());
     return new CommonPart(
-        ifEqual(one.command(), other.command()),
+        command,
         ifEqual(one.script(), other.script()),
         equalEntries(one.env(), other.env()),
         ifEqual(one.stdin(), other.stdin()),
         ifEqual(one.stdinBase64(), other.stdinBase64()),
-        equalEntries(earlier.tags(), task.tags()));
+        equalEntries(earlier.tags(), task.tags()),
+        command == null && level >= 8 ? equalEnd(one.command(), other.command()) : null);
+  }
+
+  /** A short one would come and go by chance, and split a run of tasks that are otherwise alike. */
+  private static @Nullable List<String> equalEnd(
+      @Nullable List<String> one, @Nullable List<String> other) {
+    if (one == null || other == null) {
+      return null;
+    }
+    int words = 0;
+    while (words < Math.min(one.size(), other.size())
+        && one.get(one.size() - 1 - words).equals(other.get(other.size() - 1 - words))) {
+      words++;
+    }
+    List<String> end = other.subList(other.size() - words, other.size());
+    return charsOf(end) >= LEAST_CHARS ? end : null;
   }
 
   private static <T> @Nullable T ifEqual(@Nullable T one, @Nullable T other) {
@@ -77,11 +98,16 @@ public record CommonPart(
 
   /** About its size. */
   public int chars() {
-    int chars = charsOf(env) + charsOf(tags);
+    int chars = charsOf(env) + charsOf(tags) + charsOf(command) + charsOf(lastWords);
     for (String text : Arrays.asList(script, stdin, stdinBase64)) {
       chars += text == null ? 0 : text.length();
     }
-    for (String word : requireNonNullElse(command, List.<String>of())) {
+    return chars;
+  }
+
+  private static int charsOf(@Nullable List<String> words) {
+    int chars = 0;
+    for (String word : requireNonNullElse(words, List.<String>of())) {
       chars += 1 + word.length();
     }
     return chars;
@@ -100,7 +126,7 @@ public record CommonPart(
     ProcessSpec own = task.process();
     return task.with(
         own.withText(
-            command == null ? own.command() : null,
+            command == null ? withoutLastWords(own.command()) : null,
             script == null ? own.script() : null,
             without(own.env(), env),
             stdin == null ? own.stdin() : null,
@@ -113,12 +139,24 @@ public record CommonPart(
     ProcessSpec own = rest.process();
     return rest.with(
         own.withText(
-            command == null ? own.command() : command,
+            command == null ? withLastWords(own.command()) : command,
             script == null ? own.script() : script,
             union(own.env(), env),
             stdin == null ? own.stdin() : stdin,
             stdinBase64 == null ? own.stdinBase64() : stdinBase64),
         union(rest.tags(), tags));
+  }
+
+  private @Nullable List<String> withoutLastWords(@Nullable List<String> all) {
+    return all == null || lastWords == null
+        ? all
+        : List.copyOf(all.subList(0, all.size() - lastWords.size()));
+  }
+
+  private @Nullable List<String> withLastWords(@Nullable List<String> own) {
+    return own == null || lastWords == null
+        ? own
+        : Stream.concat(own.stream(), lastWords.stream()).toList();
   }
 
   private static @Nullable Map<String, String> without(

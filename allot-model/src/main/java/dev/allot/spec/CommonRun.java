@@ -19,17 +19,19 @@ public record CommonRun(@Nullable CommonPart part) {
   /** Takes their common parts out of a list's tasks, in order. */
   public static final class Writer {
     private final CommonPart.Finder finder;
+    private final int level;
     private @Nullable CommonPart written;
     private int writtenChars;
     private long savedChars;
 
-    public Writer(List<TaskSpec> tasks) {
+    public Writer(List<TaskSpec> tasks, int level) {
+      this.level = level;
       finder = CommonPart.Finder.of(tasks);
     }
 
     /** Gives {@code pack} the rest of the task and its mark, or else returns {@code whole}. */
     public <T> T next(TaskSpec task, T whole, BiFunction<TaskSpec, CommonRun, T> pack) {
-      CommonPart part = finder.next(task);
+      CommonPart part = finder.next(task, level);
       if (part == null) {
         return whole;
       }

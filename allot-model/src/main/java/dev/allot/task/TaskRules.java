@@ -11,6 +11,7 @@ import dev.allot.api.JobChange;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
 import dev.allot.spec.FileSpec;
+import dev.allot.spec.Hosts;
 import dev.allot.spec.ImageSpec;
 import dev.allot.spec.JobLink;
 import dev.allot.spec.ProcessSpec;
@@ -409,11 +410,19 @@ public final class TaskRules {
 
   /** About the bytes that the parts which can be large take, in memory or in a message. */
   public static int size(TaskRequest task) {
-    return size(ProcessSpec.of(task), task.awaitedJobs()) + sizeOfTags(task.tags());
+    return size(ProcessSpec.of(task), task.awaitedJobs())
+        + sizeOfTags(task.tags())
+        + sizeOfNames(task.needs())
+        + sizeOfNames(task.hosts())
+        + sizeOfNames(task.excludeHosts());
   }
 
   public static int size(TaskSpec task) {
-    return size(task.process(), task.job().awaited()) + sizeOfTags(task.tags());
+    Hosts hosts = task.resources().hosts();
+    return size(task.process(), task.job().awaited())
+        + sizeOfTags(task.tags())
+        + sizeOfNames(task.resources().needs())
+        + (hosts == null ? 0 : sizeOfNames(hosts.only()) + sizeOfNames(hosts.except()));
   }
 
   public static int sizeOfTags(@Nullable Map<String, String> tags) {
@@ -421,11 +430,16 @@ public final class TaskRules {
   }
 
   private static int size(ProcessSpec task, List<String> after) {
-    int names = 0;
-    for (String job : after) {
-      names += BYTES_PER_WORD + mostBytes(job);
+    return sizeOfNames(after)
+        + measure(task, TaskRules::mostBytes, BYTES_PER_WORD, BYTES_PER_VARIABLE);
+  }
+
+  private static int sizeOfNames(@Nullable List<String> names) {
+    int size = 0;
+    for (String name : names == null ? List.<String>of() : names) {
+      size += BYTES_PER_WORD + mostBytes(name);
     }
-    return names + measure(task, TaskRules::mostBytes, BYTES_PER_WORD, BYTES_PER_VARIABLE);
+    return size;
   }
 
   private static int characters(TaskRequest task) {

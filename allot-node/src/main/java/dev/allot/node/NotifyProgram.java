@@ -5,12 +5,11 @@ import com.google.common.base.CharMatcher;
 import dev.allot.api.Job;
 import dev.allot.api.Times;
 import dev.allot.env.Notifier;
+import dev.allot.exec.health.OperatorProgram;
 import dev.allot.log.Log;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -56,8 +55,7 @@ final class NotifyProgram implements Notifier {
 
   private @Nullable String run(JobNotice notice) {
     var builder =
-        new ProcessBuilder(program.toString(), "-s", plain(subjectOf(notice)), notice.target())
-            .redirectInput(new File("/dev/null"))
+        OperatorProgram.builder(program, "-s", plain(subjectOf(notice)), notice.target())
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     variablesOf(notice).forEach((name, value) -> builder.environment().put(name, plain(value)));
@@ -66,9 +64,7 @@ final class NotifyProgram implements Notifier {
       if (process.waitFor(LIMIT)) {
         return process.exitValue() == 0 ? null : "exited with " + process.exitValue();
       }
-      List<ProcessHandle> children = process.descendants().toList();
-      process.destroyForcibly();
-      children.forEach(ProcessHandle::destroyForcibly);
+      OperatorProgram.kill(process);
       return "did not end within " + LIMIT.toSeconds() + " s";
     } catch (IOException | InterruptedException e) {
       return "could not be run: " + e.getMessage();

@@ -371,7 +371,7 @@ public final class JobSender {
     if (problem != null) {
       throw ApiException.invalid(item.origin().get() + ": " + problem);
     }
-    int size = TaskRules.size(task) + String.valueOf(task.needs()).length();
+    int size = TaskRules.size(task);
     if (task.key() != null || size > largestSize) {
       largestSize = Math.max(largestSize, size);
       measure(item);

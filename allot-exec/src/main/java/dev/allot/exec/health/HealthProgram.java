@@ -6,12 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's {@code --health-check}. It runs as the peer does, outside any cell. */
@@ -39,11 +37,7 @@ public final class HealthProgram implements Check.Probe {
       return hangs;
     }
     try {
-      Process process =
-          new ProcessBuilder(program.toString())
-              .redirectInput(new File("/dev/null"))
-              .redirectErrorStream(true)
-              .start();
+      Process process = OperatorProgram.builder(program).redirectErrorStream(true).start();
       last = process;
       String said = await(process);
       if (said == null) {
@@ -72,9 +66,7 @@ public final class HealthProgram implements Check.Probe {
       return null;
     } finally {
       if (process.isAlive()) {
-        List<ProcessHandle> children = process.descendants().toList();
-        process.destroyForcibly();
-        children.forEach(ProcessHandle::destroyForcibly);
+        OperatorProgram.kill(process);
       }
     }
   }

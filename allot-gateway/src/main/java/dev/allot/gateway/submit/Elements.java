@@ -16,7 +16,6 @@ import dev.allot.spec.CommonPart;
 import dev.allot.spec.TaskDigest;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.TaskRules;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * with a task's size is done once for them all.
  */
 final class Elements {
+  /** In the units of {@link NewTask#cost(TaskSpec)}, which are KiB. */
+  private static final int MOST_COST = 256 << 10;
+
   private final List<TaskRequest> tasks;
   private final TaskSpec template;
   private final int cost;
@@ -39,7 +41,7 @@ final class Elements {
    * Throws {@link ApiException} unless the request is a valid array, apart from its task's own
    * fields.
    */
-  Elements(TaskBatch batch) {
+  Elements(TaskBatch batch, int level) {
     TaskRequest task = batch.tasks().size() == 1 ? batch.tasks().getFirst() : null;
     if (task == null || task.script() == null || task.key() == null) {
       throw ApiException.invalid("array: takes exactly one task, which has a script and a key");
@@ -59,18 +61,32 @@ final class Elements {
     if (problem != null) {
       throw ApiException.invalid("tasks[0]." + problem);
     }
-    tasks = Lists.transform(indexes, index -> element(task, index));
+    String[] arguments =
+        requireNonNullElse(task.command(), List.<String>of()).toArray(String[]::new);
+    tasks = Lists.transform(indexes, index -> element(task, index, arguments));
     template = TaskSpec.of(task);
     digest = TaskDigest.of(template);
-    CommonPart.Finder finder = CommonPart.Finder.of(List.of(template, template));
-    CommonPart common = finder.next(TaskSpec.of(tasks.getLast()));
-    cost = NewTask.cost(common == null ? template : common.takeFrom(template));
+    TaskSpec last = TaskSpec.of(tasks.getLast());
+    CommonPart common = CommonPart.Finder.of(List.of(last, template)).next(last, level);
+    cost = NewTask.cost(common == null ? last : common.takeFrom(last));
+    if ((long) cost * tasks.size() > MOST_COST) {
+      throw ApiException.invalid(
+          "array: its elements would take %d MiB, and may take %d, as each is stored with its own %s; send fewer at once"
+              .formatted(
+                  (long) cost * tasks.size() >> 10,
+                  MOST_COST >> 10,
+                  level >= 8
+                      ? "hosts, needs, waits and files"
+                      : "arguments until `allot upgrade finish`"));
+    }
   }
 
-  private static TaskRequest element(TaskRequest task, long index) {
-    List<String> arguments = new ArrayList<>(List.of(Long.toString(index)));
-    arguments.addAll(requireNonNullElse(task.command(), List.of()));
-    return task.toBuilder().key(task.key() + ":" + index).command(arguments).build();
+  /** Its command is a view, as a request holds all its elements at once. */
+  private static TaskRequest element(TaskRequest task, long index, String[] arguments) {
+    return task.toBuilder()
+        .key(task.key() + ":" + index)
+        .command(Lists.asList(Long.toString(index), arguments))
+        .build();
   }
 
   /** Each is made when it is asked for. The last is the longest, so the others pass if it does. */

@@ -69,7 +69,7 @@ public final class Submitter {
   private final FreshViews fresh;
   private final SendLines lines;
 
-  /** In elements. An array's request is small, so the bound on requests' bytes misses them. */
+  /** In units of cost. An array's request is small, so the bound on requests' bytes misses them. */
   private final FairGate arrays = new FairGate(6 * TaskRules.MAX_TASKS_PER_CALL);
 
   public Submitter(Context context, Router router, RpcClient rpc, FreshViews fresh) {
@@ -97,10 +97,10 @@ public final class Submitter {
     } else if (tasks.isEmpty() && batch.partsOrDefault().isEmpty()) {
       reply.ok(List.of());
     } else if (batch.array() != null && lines.hasRoom(tasks.getFirst().lane())) {
-      Elements array = new Elements(batch);
+      Elements array = new Elements(batch, router.view().level());
       arrays.pass(
           tasks.getFirst().lane(),
-          array.tasks().size(),
+          Math.min(array.tasks().size() * array.cost(), PieceWindow.MOST_COST),
           release ->
               new Sending(batch, array, caller, rerun, condition, Elements.asOne(reply, release))
                   .start(array.tasks().size() - 1));
@@ -134,6 +134,7 @@ public final class Submitter {
             this::call,
             (piece, error) -> fail(piece.items, Submission.Status.REFUSED, error, false));
     private final Resends resends = new Resends(context.loop(), this::worthResending);
+    private final PieceWindow inFlight = new PieceWindow(this::later);
     private final long firstOrigin = context.random().nextLong();
 
     private LaneTree lanes = router.view().poolConfig().lanes();
@@ -464,8 +465,18 @@ public final class Submitter {
 
     private void call(int shard, Piece piece) {
       List<Item> items = piece.items;
-      List<NewTask> sent = items.stream().map(item -> taskFor(item.index(), shard)).toList();
-      call(shard, items, sent);
+      inFlight.add(
+          shard,
+          () -> {
+            List<NewTask> sent =
+                NewTask.pack(
+                    items.stream().map(item -> taskFor(item.index(), shard)).toList(),
+                    router.view().level());
+            int cost = NewTask.cost(sent);
+            call(shard, items, sent, cost);
+            return cost;
+          },
+          error -> failed(shard, items, Submission.Status.REFUSED, error, false));
     }
 
     /** A lane that has other requests here is a flood, and is told so at once. */
@@ -473,15 +484,16 @@ public final class Submitter {
       return lines.unanswered(window) <= unanswered && tokenHolds(_ -> {});
     }
 
-    private void call(int shard, List<Item> items, List<NewTask> sent) {
+    private void call(int shard, List<Item> items, List<NewTask> sent, int cost) {
       resends.sent();
       rpc.call(
           shard,
-          new Request.Submit(NewTask.pack(sent)),
+          new Request.Submit(sent),
           0,
           Response.Admissions.class,
           admissions -> {
             resends.answered();
+            inFlight.answered(cost);
             List<Item> moved = new ArrayList<>();
             for (int i = 0; i < items.size(); i++) {
               Admitted admitted = admissions.tasks().get(i);
@@ -506,21 +518,28 @@ public final class Submitter {
           failure -> {
             if (failure.overloaded() && !failure.mayHaveActed()) {
               resends.turnedAway(
-                  () -> call(shard, items, sent), () -> failed(shard, items, failure));
+                  () -> call(shard, items, sent, cost), () -> failed(shard, items, cost, failure));
             } else {
               resends.answered();
-              failed(shard, items, failure);
+              failed(shard, items, cost, failure);
             }
           });
     }
 
-    private void failed(int shard, List<Item> items, RpcClient.Failure failure) {
+    private void failed(int shard, List<Item> items, int cost, RpcClient.Failure failure) {
+      inFlight.failed(shard, failure.toError());
+      inFlight.answered(cost);
       Submission.Status status =
           failure.mayHaveActed() ? Submission.Status.UNKNOWN : Submission.Status.REFUSED;
+      failed(shard, items, status, failure.toError(), failure.overloaded());
+    }
+
+    private void failed(
+        int shard, List<Item> items, Submission.Status status, ApiError error, boolean overloaded) {
       if (jobs().anyInOrder()) {
-        serial.answered(shard, failure.toError());
+        serial.answered(shard, error);
       }
-      fail(items, status, failure.toError(), failure.overloaded());
+      fail(items, status, error, overloaded);
     }
 
     /** Why one of these is not stored yet, or null if none is worth sending again. */

@@ -94,8 +94,8 @@ public record NewTask(
   }
 
   /** The same tasks, with each common part only once. */
-  public static List<NewTask> pack(List<NewTask> tasks) {
-    var writer = new CommonRun.Writer(Lists.transform(tasks, NewTask::spec));
+  public static List<NewTask> pack(List<NewTask> tasks, int level) {
+    var writer = new CommonRun.Writer(Lists.transform(tasks, NewTask::spec), level);
     return tasks.stream().map(task -> writer.next(task.spec, task, task::withCommon)).toList();
   }
 

@@ -55,7 +55,7 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
       @Nullable List<String> jobs,
       boolean nested,
       @Since(7) @Nullable Integer saved) {
-    public static LaneResults of(int lane, List<Task> tasks) {
+    public static LaneResults of(int lane, List<Task> tasks, int level) {
       int states = 0;
       for (Task task : tasks) {
         states |= bitOf(task.state());
@@ -65,7 +65,7 @@ public record ResultBlock(long ageMs, List<LaneResults> lanes, Mark mark) {
       StoredResult[] stored = tasks.stream().map(StoredResult::of).toArray(StoredResult[]::new);
       var writer =
           new CommonRun.Writer(
-              Stream.of(stored).map(StoredResult::spec).filter(Objects::nonNull).toList());
+              Stream.of(stored).map(StoredResult::spec).filter(Objects::nonNull).toList(), level);
 
       Arrays.setAll(stored, i -> stored[i].packedBy(writer));
 

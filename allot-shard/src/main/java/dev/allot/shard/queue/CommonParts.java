@@ -43,14 +43,19 @@ public final class CommonParts {
 
   private @Nullable Stored latest;
   private long cachedBytes;
+  private int level;
 
   CommonParts(ShardBatch batch) {
     this.batch = batch;
   }
 
+  public void useLevel(int agreed) {
+    level = agreed;
+  }
+
   /** Stores a new task, without the part that it has in common with the one before. */
   OpenTask insert(TaskRef ref, TaskSpec spec, long nowMs) {
-    CommonPart part = finder.next(spec);
+    CommonPart part = finder.next(spec, level);
     if (part == null) {
       byte[] row = batch.insert(RowKeys.task(ref), TaskRow.open(spec, nowMs));
       return new OpenTask(ref, spec, nowMs, row, null, row.length);

@@ -298,7 +298,7 @@ public final class Results {
       return;
     }
     List<ResultBlock.LaneResults> parts = new ArrayList<>(open.size());
-    open.forEach((lane, tasks) -> parts.add(ResultBlock.LaneResults.of(lane, tasks)));
+    open.forEach((lane, tasks) -> parts.add(ResultBlock.LaneResults.of(lane, tasks, state.level)));
     ResultBlock block =
         new ResultBlock(state.ageMs, parts, new ResultBlock.Mark(stamp, loop.wallMs()));
     recent.put(state.nextBlock, block);

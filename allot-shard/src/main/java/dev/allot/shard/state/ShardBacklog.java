@@ -74,6 +74,7 @@ public final class ShardBacklog {
       state.queuesByKey.remove(key);
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
+    state.cache.parts.useLevel(state.level);
     TaskRef ref = queue.append(spec, nowMs);
     batch.insert(
         keyRow, new KeyRow(ref, digest, task.origin(), spec.accountOrNone(), 0, task.jobId()));

@@ -14,8 +14,8 @@ class ResultBlockTest {
   void aPartNamesItsJobs() {
     List<Task> tasks = List.of(inJob("x"), inJob(null), inJob("y"), inJob("x"));
 
-    assertThat(ResultBlock.LaneResults.of(1, tasks).jobs()).containsExactly("x", "y");
-    assertThat(ResultBlock.LaneResults.of(1, List.of(inJob(null))).jobs()).isEmpty();
+    assertThat(ResultBlock.LaneResults.of(1, tasks, 8).jobs()).containsExactly("x", "y");
+    assertThat(ResultBlock.LaneResults.of(1, List.of(inJob(null)), 8).jobs()).isEmpty();
   }
 
   private static Task inJob(@Nullable String job) {

@@ -42,6 +42,17 @@ class ArrayStoriesTest {
           .tags(Map.of("user", "ann"))
           .hold(true)
           .build();
+  private static final List<String> FILES =
+      IntStream.range(0, 1_000)
+          .mapToObj("samples/of/a/long/night/lane-01/read-%09d.fq"::formatted)
+          .toList();
+
+  /** Elements share no hosts. */
+  private static final TaskRequest WIDE =
+      TASK.toBuilder()
+          .excludeHosts(IntStream.range(0, 256).mapToObj(i -> "h".repeat(150) + i).toList())
+          .build();
+
   private static final TaskQuery WAITING =
       TaskQuery.ALL.inStates(Set.of(Task.State.WAITING)).folding(true);
 
@@ -139,6 +150,37 @@ class ArrayStoriesTest {
 
     assertThat(stage.world.runUntil(() -> answers.size() == 5, 60_000)).isTrue();
     assertThat(stage.jobs(null)).hasSize(5).allMatch(job -> job.waiting() == 8_000);
+  }
+
+  @Test
+  void manyArgumentsAreStoredOnceAndReachEachElementAndItsRerun() {
+    send(TASK.toBuilder().command(FILES).build(), "1-300");
+    assertThat(storedBytes("54", "6d")).as("each would take 50 KB").isLessThan(1 << 20);
+    restartAll();
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));
+    assertThat(storedBytes("52")).isLessThan(4 << 20);
+
+    stage.rerun("a", "j");
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.runs(_ -> true))
+        .map(run -> run.request().command())
+        .allMatch(words -> words.subList(1, words.size()).equals(FILES))
+        .map(List::getFirst)
+        .hasSize(300)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anArrayThatExpandsTooFarIsRefusedAtOnce() {
+    assertThatThrownBy(() -> send(WIDE, "1-10000")).hasMessageContaining("may take 256");
+    assertThat(stage.jobs(null)).isEmpty();
+  }
+
+  @Test
+  void anArrayOfSeveralWindowsIsStoredWhole() {
+    assertThat(send(WIDE, "1-1000").status()).isEqualTo(Submission.Status.ACCEPTED);
+    assertThat(stage.jobs("j")).map(Job::waiting).containsExactly(1_000L);
   }
 
   @Test
