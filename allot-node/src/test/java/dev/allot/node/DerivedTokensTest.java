@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.allot.api.ExecFrame;
 import dev.allot.env.Address;
+import dev.allot.env.PeerId;
 import dev.allot.node.http.Tokens;
 import dev.allot.task.AttemptToken;
 import java.io.DataInputStream;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -141,13 +143,20 @@ class DerivedTokensTest extends JoinedPool {
     start(config("key", freeAddress(), 4, null, null));
     String env = "\"env\": {\"ALLOT_TOKEN\": \"%s\"}".formatted(admin);
 
-    // Which machine comes first is drawn for each task.
-    for (int job = 0; job < 4; job++) {
-      String token = tokenOf(submitAs(admin, SHOWS_VARIABLES, SLURM, env, "\"machines\": 2"));
+    // Either machine may come first, and only one with the key is worth the test.
+    boolean tried = false;
+    for (int job = 0; job < 200 && !tried; job++) {
+      String id = submitAs(admin, SHOWS_VARIABLES, SLURM, env, "\"machines\": 2");
+      String token = tokenOf(id);
+      tried =
+          !new PeerId(HexFormat.fromHexDigitsToLong(task(id).at("/members/0").asText()))
+              .joinedByToken();
       assertThat(
               post(token, "/v1/tasks", "{\"tasks\": [{\"lane\": \"a\", \"sleep_ms\": 1}]}").body())
           .contains("jobs_may_submit");
+      cancelled(id);
     }
+    assertThat(tried).isTrue();
   }
 
   private void letJobsSubmit() throws Exception {
