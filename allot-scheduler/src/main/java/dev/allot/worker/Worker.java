@@ -397,8 +397,12 @@ public final class Worker {
   }
 
   /** Catches up with the view, the clock and the tasks' memory. */
+  /** A review finds that no task may run. Its peer may be in touch only if the lease had lapsed. */
+  public record Frozen(boolean leaseLapsed) {}
+
   private void review() {
     // After a lapse, tasks are paused for one review even if the peer is in touch again.
+    boolean lapsed = lease.lapsed();
     boolean lostTouch = frozen ? !lease.inTouch() : !lease.holds();
     if (!lostTouch) {
       lease.renew();
@@ -412,6 +416,9 @@ public final class Worker {
               frozen
                   ? "out of touch with the pool: tasks are frozen"
                   : "back in touch: tasks go on");
+    }
+    if (frozen) {
+      context.trace().observe(context.self(), new Frozen(lapsed));
     }
     sickness.review();
     preparations.discardOverdue();

@@ -50,7 +50,7 @@ final class ResultCheck {
 
   /** An evicted run gives no result, and no task is evicted for ever or against its wish. */
   private static void checkEvictions(TaskStory story, Task.State state, Result result) {
-    List<TaskStory.Run> stopped = story.runs.stream().filter(TaskStory.Run::cutShort).toList();
+    List<TaskStory.Run> stopped = story.runs.stream().filter(run -> run.stopped).toList();
     int most =
         Boolean.TRUE.equals(story.request().preemptible())
             ? Math.min(stopped.size(), MOST_EVICTIONS)

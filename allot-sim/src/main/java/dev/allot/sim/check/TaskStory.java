@@ -169,13 +169,6 @@ public final class TaskStory {
           Stream.of(this), story.members.stream().filter(run -> run.attempt == attempt));
     }
 
-    /**
-     * A gang's attempt is void once a member is stopped, though the first may ignore its signal.
-     */
-    boolean cutShort() {
-      return stopped || withMembers().anyMatch(run -> run.stopped && run.endMicros < endMicros);
-    }
-
     boolean suspended() {
       return progress.paused();
     }
