@@ -1,5 +1,6 @@
 package dev.allot.sim.starts;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
@@ -49,12 +50,16 @@ final class Campus implements Observer {
   private final int workerCount;
   private long keys;
 
+  /** Multiplies what a request and a stored row cost a stable peer. */
+  int stableCost = 1;
+
   Campus(long seed, int workerCount) {
-    this(seed, workerCount, Map.of());
+    this(seed, workerCount, Maps.toMap(WATCHED, _ -> Lanes.Node.of(25)));
+    WATCHED.forEach(this::trickle);
   }
 
-  /** The {@code idle} lanes send nothing, and so only make the sure shares smaller. */
-  Campus(long seed, int workerCount, Map<String, Lanes.Node> idle) {
+  /** With these lanes beside the teams', and no trickles. */
+  Campus(long seed, int workerCount, Map<String, Lanes.Node> others) {
     this.workerCount = workerCount;
     world = new World(seed);
     pool = new SimulatedPool(world);
@@ -65,15 +70,14 @@ final class Campus implements Observer {
       pool.add(new Workload.Group(1, 0, List.of(), ZONES.get(peer % ZONES.size())));
     }
     IntStream.range(0, workerCount).forEach(_ -> addWorker());
-    Map<String, Lanes.Node> lanes = new TreeMap<>(idle);
+    Map<String, Lanes.Node> lanes = new TreeMap<>(others);
     IntStream.range(0, TEAMS).forEach(team -> lanes.put(team(team), Lanes.Node.of(weight(team))));
-    WATCHED.forEach(lane -> lanes.put(lane, Lanes.Node.of(25)));
+
     pool.form(new Lanes(lanes), ShardTable.USUAL_COUNT);
     world.network().setExtraDelayMicros(ONE_WAY_MICROS);
     world.watch(this);
     world.watch(log);
     world.runForMs(15_000);
-    WATCHED.forEach(this::trickle);
   }
 
   static String team(int rank) {
@@ -167,13 +171,19 @@ final class Campus implements Observer {
 
   /** Tries another peer after a refusal or a silence. */
   void send(List<TaskRequest> tasks) {
+    send(tasks, () -> {});
+  }
+
+  void send(List<TaskRequest> tasks, Runnable onAccepted) {
     boolean[] accepted = {false};
     Countdown over =
         new Countdown(
             1,
             () -> {
-              if (!accepted[0]) {
-                world.afterMs(50, () -> send(tasks));
+              if (accepted[0]) {
+                onAccepted.run();
+              } else {
+                world.afterMs(50, () -> send(tasks, onAccepted));
               }
             });
     world.afterMs(CLIENT_PATIENCE_MS, over::done);
@@ -195,7 +205,7 @@ final class Campus implements Observer {
     gateway.<List<Submission>>call(
         (api, reply) -> {
           api.submit(tasks, reply);
-          gateway.machine().occupyMicros(REQUEST_MICROS * tasks.size());
+          gateway.machine().occupyMicros(stableCost * REQUEST_MICROS * tasks.size());
         },
         Reply.of(
             answers -> onAccepted.accept(answers.stream().allMatch(each -> each.id() != null)),
@@ -209,6 +219,7 @@ final class Campus implements Observer {
 
   @Override
   public void durable(Machine machine, List<Mutation> write) {
-    machine.occupyMicros(ROW_MICROS * write.size());
+    boolean stable = machine.index() < STABLE_IN_ZONE * ZONES.size();
+    machine.occupyMicros((stable ? stableCost : 1) * ROW_MICROS * write.size());
   }
 }

@@ -17,15 +17,23 @@ import org.junit.jupiter.api.Test;
 /**
  * Prints what sixty backlogs hold after they reach an idle pool, as in {@code blackbox/starts
  * --phases}. It takes minutes, so its name keeps it out of the suite. The properties are {@code
- * programs}, {@code orders}, {@code workers}, {@code seconds} and {@code trace}.
+ * programs}, {@code orders}, {@code workers}, {@code idle}, {@code cost}, {@code seconds} and
+ * {@code trace}.
  */
 class SurgeFigures {
-  private static final int WORKERS = Integer.getInteger("workers", 200);
+  private static final int WORKERS = Integer.getInteger("workers", 400);
   private static final int SECONDS = Integer.getInteger("seconds", 600);
   private static final int ARRIVE_OVER_MS = 8_000;
-  private static final double IDLE_WEIGHT = 630;
+
+  /** A lane that sends nothing makes the sure shares smaller. The benchmark's weighs 705. */
+  private static final int IDLE_WEIGHT = Integer.getInteger("idle", 0);
+
+  /**
+   * With 400 workers, this leaves about the rate of starts for each slot that 4,000 real ones had.
+   */
+  private static final int STABLE_COST = Integer.getInteger("cost", 50);
+
   private static final int IN_REQUEST = WORKERS / 2;
-  private static final double LEAST_JUDGED_SLOTS = 10;
 
   @Test
   void print() {
@@ -57,7 +65,12 @@ class SurgeFigures {
     Surge(String program, long order) {
       this.program = program;
       this.order = order;
-      campus = new Campus(order, WORKERS, Map.of("idle", Lanes.Node.of(IDLE_WEIGHT)));
+      campus =
+          new Campus(
+              order,
+              WORKERS,
+              IDLE_WEIGHT == 0 ? Map.of() : Map.of("idle", Lanes.Node.of(IDLE_WEIGHT)));
+      campus.stableCost = STABLE_COST;
       campus.world.watch(this);
       double weights = IntStream.range(0, Campus.TEAMS).mapToDouble(Campus::weight).sum();
       Arrays.setAll(parts, rank -> Campus.weight(rank) / weights);
@@ -78,10 +91,13 @@ class SurgeFigures {
       double most = 0;
       double early = 0;
       StringBuilder text = new StringBuilder();
-      for (int ms = 100; ms <= SECONDS * 1000; ms += 100) {
+      for (int ms = 100; ms <= ARRIVE_OVER_MS + SECONDS * 1000; ms += 100) {
         campus.world.runForMs(100);
         double[] now = program.equals("sleep") ? held : progress;
-        Arrays.setAll(served, rank -> served[rank] + now[rank]);
+        // The promise is for a window in which every team has work waiting.
+        if (ms > ARRIVE_OVER_MS) {
+          Arrays.setAll(served, rank -> served[rank] + now[rank]);
+        }
         double all = Arrays.stream(held).sum() / slots;
         peak = Math.max(peak, all);
         settling += ms > 20_000 && ms <= 75_000 ? all / 550 : 0;
@@ -116,14 +132,14 @@ class SurgeFigures {
 
     private double[] timesShare(double[] has, double ofAll) {
       return IntStream.range(0, Campus.TEAMS)
-          .filter(rank -> parts[rank] * WORKERS * Campus.SLOTS >= LEAST_JUDGED_SLOTS)
           .mapToDouble(rank -> has[rank] / (parts[rank] * ofAll))
           .sorted()
           .toArray();
     }
 
     private void topUp(int team, SplittableRandom own, SplittableRandom lengths) {
-      campus.world.afterMs(own.nextInt(1_000), () -> topUp(team, own, lengths));
+      int pauseMs = own.nextInt(1_000);
+      Runnable again = () -> campus.world.afterMs(pauseMs, () -> topUp(team, own, lengths));
       String lane = Campus.team(team);
       double kept = 3 * parts[team] * WORKERS * Campus.SLOTS;
       List<TaskRequest> tasks = new ArrayList<>();
@@ -132,8 +148,11 @@ class SurgeFigures {
         tasks.add(TaskRequest.command(lane, "s" + keys++, List.of(program, "" + seconds)));
         campus.log.sent(tasks.getLast());
       }
-      if (!tasks.isEmpty()) {
-        campus.send(tasks);
+      // Its client awaits each answer, as the benchmark's do.
+      if (tasks.isEmpty()) {
+        again.run();
+      } else {
+        campus.send(tasks, again);
       }
     }
 
