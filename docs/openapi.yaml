@@ -1190,10 +1190,10 @@ paths:
             schema: {type: object, required: [keys], properties: {keys: {type: array, maxItems: 100, items: {type: string}}}}
       responses:
         "200":
-          description: Each in turn after its length, in four big-endian bytes. One of length -1 must be asked for alone.
+          description: The bytes of each by its key. The others must be asked for alone.
           content:
-            application/octet-stream:
-              schema: {type: string, format: binary}
+            application/json:
+              schema: {type: object, required: [objects], properties: {objects: {type: object, additionalProperties: {type: string, contentEncoding: base64}}}}
         default: {$ref: "#/components/responses/Failure"}
     put:
       operationId: putSmallBackupObjects

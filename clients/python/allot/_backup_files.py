@@ -1,7 +1,7 @@
 """Moves the file store's objects into a backup, and back."""
 
+import base64
 import hashlib
-import io
 import itertools
 import json
 import re
@@ -160,17 +160,14 @@ class Saver:
         if not asked or not self._reads_many:
             return asked
         body = json.dumps({"keys": [due.key for due in asked]}).encode()
-        if (data := self._bytes_or_none("POST", f"{_OBJECTS}/small", body)) is None:
-            # A peer of 0.9.0 serves backups until the pool has been rolled.
-            self._reads_many = False
-            return asked
-        reply, rest = io.BytesIO(data), []
+        reply = self._unless_absent("POST", f"{_OBJECTS}/small", body)
+        # A peer of 0.9.0 lacks the call, and serves backups until the pool has been rolled.
+        self._reads_many = reply is not None
+        given = reply["objects"] if reply else {}
         for due in asked:
-            if (length := int.from_bytes(reply.read(4), "big", signed=True)) < 0:
-                rest.append(due)
-            else:
-                self._keep(due, reply.read(length))
-        return rest
+            if due.key in given:
+                self._keep(due, base64.b64decode(given[due.key]))
+        return [due for due in asked if due.key not in given]
 
     def _copy_alone(self, due: _Due) -> None:
         with self._turn(due):
@@ -198,19 +195,19 @@ class Saver:
             return True
 
     def _fetch(self, due: _Due) -> bytes | None:
-        data = self._bytes_or_none("GET", f"{_OBJECTS}?{urlencode({'key': due.key})}", None)
+        reply = self._unless_absent("GET", f"{_OBJECTS}?{urlencode({'key': due.key})}", None)
+        data: bytes | None = reply["bytes"] if reply else None
         if data is not None:
             self._keep(due, data)
         return data
 
-    def _bytes_or_none(self, method: str, target: str, body: bytes | None) -> bytes | None:
+    def _unless_absent(self, method: str, target: str, body: bytes | None) -> Json | None:
         try:
-            data: bytes = _send(self._transport, method, target, body)["bytes"]
+            return _send(self._transport, method, target, body)
         except AllotError as error:
             if error.code != "not_found":
                 raise
             return None
-        return data
 
     def _keep(self, due: _Due, data: bytes) -> None:
         digest = digest_of(data)

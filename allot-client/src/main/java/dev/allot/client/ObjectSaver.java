@@ -2,9 +2,12 @@ package dev.allot.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupObject;
@@ -15,10 +18,10 @@ import dev.allot.files.Parallel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -144,30 +147,24 @@ final class ObjectSaver implements Closeable {
         asked.add(object);
       }
     }
-    ByteBuffer reply = asked.isEmpty() || !readsMany ? null : readMany(asked);
-    if (reply == null) {
-      return asked;
-    }
+    JsonNode given = asked.isEmpty() || !readsMany ? MissingNode.getInstance() : readMany(asked);
     List<BackupObject> rest = new ArrayList<>();
     for (BackupObject object : asked) {
-      int length = reply.getInt();
-      if (length < 0) {
-        rest.add(object);
+      if (given.has(object.key())) {
+        keep(object, Base64.getDecoder().decode(given.path(object.key()).asText()));
       } else {
-        byte[] bytes = new byte[length];
-        reply.get(bytes);
-        keep(object, bytes);
+        rest.add(object);
       }
     }
     return rest;
   }
 
-  /** Null from a peer of 0.9.0, which serves backups until the pool has been rolled. */
-  private @Nullable ByteBuffer readMany(List<BackupObject> objects) {
+  private JsonNode readMany(List<BackupObject> objects) {
     var keys = Map.of("keys", objects.stream().map(BackupObject::key).toList());
-    byte[] reply = bytesOrNull(Call.idempotentPost(OBJECTS + "/small", keys));
+    PeerReply reply = unlessAbsent(Call.idempotentPost(OBJECTS + "/small", keys));
+    // A peer of 0.9.0 lacks the call, and serves backups until the pool has been rolled.
     readsMany = reply != null;
-    return reply == null ? null : ByteBuffer.wrap(reply);
+    return reply == null ? MissingNode.getInstance() : reply.body().path("objects");
   }
 
   private void copyAlone(BackupObject object, boolean takesStandIn) throws IOException {
@@ -219,17 +216,17 @@ final class ObjectSaver implements Closeable {
   }
 
   private byte @Nullable [] fetch(BackupObject object) throws IOException {
-    byte[] bytes = bytesOrNull(Call.get(OBJECTS).with("key", object.key()));
+    PeerReply reply = unlessAbsent(Call.get(OBJECTS).with("key", object.key()));
+    byte[] bytes = reply == null ? null : requireNonNullElse(reply.bytes(), new byte[0]);
     if (bytes != null) {
       keep(object, bytes);
     }
     return bytes;
   }
 
-  private byte @Nullable [] bytesOrNull(Call call) {
+  private @Nullable PeerReply unlessAbsent(Call call) {
     try {
-      byte[] bytes = failover.send(call.taking(HOLD)).bytes();
-      return bytes == null ? new byte[0] : bytes;
+      return failover.send(call.taking(HOLD));
     } catch (ApiException e) {
       if (e.error().code() != ApiError.Code.NOT_FOUND) {
         throw e;

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
@@ -253,19 +251,9 @@ final class BackupFileRoutes {
                   found.put(key, bytes);
                 }
               });
-          ByteArrayDataOutput out = ByteStreams.newDataOutput();
-          for (String key : keys) {
-            byte[] bytes = found.get(key);
-            out.writeInt(bytes == null ? -1 : bytes.length);
-            out.write(bytes == null ? new byte[0] : bytes);
-          }
-          return responseOf(out.toByteArray());
+          return ApiResponse.json(
+              HttpResponseStatus.OK.code(), Map.of("objects", found), Integer.MAX_VALUE);
         });
-  }
-
-  private static ApiResponse responseOf(byte[] bytes) {
-    return new ApiResponse(
-        HttpResponseStatus.OK.code(), "application/octet-stream", () -> bytes, 1, Map.of());
   }
 
   private BackupStore target() {
@@ -287,7 +275,8 @@ final class BackupFileRoutes {
             throw new ApiException(
                 ApiError.Code.NOT_FOUND, "key: the pool has no sound copy of it");
           }
-          return responseOf(bytes);
+          return new ApiResponse(
+              HttpResponseStatus.OK.code(), "application/octet-stream", () -> bytes, 1, Map.of());
         });
   }
 
