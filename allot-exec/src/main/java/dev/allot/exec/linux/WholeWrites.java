@@ -1,14 +1,29 @@
 package dev.allot.exec.linux;
 
+import java.nio.ByteBuffer;
+
 /**
  * Calls that write all of a buffer. A freeze cuts short a write that waits, and so does a stream
  * that never waits. See journal/whole-reads-and-writes.md.
  */
 public final class WholeWrites {
   public static final int POLLOUT = 4;
+  public static final int FRAME_HEADER_BYTES = 16;
   private static final int UMASK_BITS = 0777;
 
   private WholeWrites() {}
+
+  /**
+   * A write for a proxy to make: the target, the count and the bytes, as {@link #add} takes them.
+   */
+  public static ByteBuffer frame(int descriptor, byte[] bytes, int from, int length) {
+    return CallList.allocate(FRAME_HEADER_BYTES + length)
+        .putInt(descriptor)
+        .putInt(POLLOUT)
+        .putLong(length)
+        .put(bytes, from, length)
+        .flip();
+  }
 
   /**
    * Takes addresses, and spoils the buffer and the count. A new socket must hold that many bytes,

@@ -45,9 +45,6 @@ final class SrunProcess {
   /** With its header, a message to or from a copier fits the peer's buffer, and the copier's. */
   static final int COPY_BYTES = 60 << 10;
 
-  /** A frame begins with a {@code struct pollfd} that names the descriptor, and a length. */
-  static final int FRAME_HEADER_BYTES = 16;
-
   /** In the place of a descriptor, this is the report that all frames were dealt with. */
   static final int FINISHED = -1;
 
@@ -203,14 +200,15 @@ final class SrunProcess {
           int frame = Proxy.SPARE_MEMORY;
           int count = frame + Long.BYTES;
           list.mark(more);
-          list.call(Syscall.READ, 0, frame, FRAME_HEADER_BYTES + COPY_BYTES)
+          list.call(Syscall.READ, 0, frame, WholeWrites.FRAME_HEADER_BYTES + COPY_BYTES)
               .argumentFrom(0, socket)
               .ifLess(lost)
               .ifEqual(ended);
           // A frame with no bytes closes its stream.
           list.zero().comparedWith(count).ifEqual(closing);
           int result =
-              WholeWrites.add(list, frame, frame + FRAME_HEADER_BYTES, count, failed).result();
+              WholeWrites.add(list, frame, frame + WholeWrites.FRAME_HEADER_BYTES, count, failed)
+                  .result();
           list.zero().then(more);
           list.mark(closing);
           // NFS may tell of a failed write only now.

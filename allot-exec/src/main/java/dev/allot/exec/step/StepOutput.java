@@ -9,7 +9,6 @@ import dev.allot.exec.linux.WholeWrites;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,7 +84,7 @@ final class StepOutput {
           // Nothing can keep so long a line whole.
           to = endOfLine(bytes, limit, Math.min(bytes.length, from + SrunProcess.COPY_BYTES));
         }
-        frames.add(frame(target, bytes, from, to - from));
+        frames.add(WholeWrites.frame(target, bytes, from, to - from));
         from = to;
       }
       held = Arrays.copyOfRange(bytes, from, bytes.length);
@@ -107,17 +106,7 @@ final class StepOutput {
   }
 
   void close(int target) {
-    enqueue(List.of(frame(target, new byte[0], 0, 0)));
-  }
-
-  private static ByteBuffer frame(int target, byte[] bytes, int from, int length) {
-    return ByteBuffer.allocate(SrunProcess.FRAME_HEADER_BYTES + length)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .putInt(target)
-        .putInt(WholeWrites.POLLOUT)
-        .putLong(length)
-        .put(bytes, from, length)
-        .flip();
+    enqueue(List.of(WholeWrites.frame(target, new byte[0], 0, 0)));
   }
 
   private synchronized void enqueue(List<ByteBuffer> frames) {
