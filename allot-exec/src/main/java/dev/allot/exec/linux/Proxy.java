@@ -189,7 +189,7 @@ public final class Proxy implements AutoCloseable {
   }
 
   /** As {@link #receive}, but the reply stays to be received. See {@link CallList#parse}. */
-  public byte @Nullable [] peek(CallList list) {
+  public byte @Nullable [] peek(CallList list) throws IOException {
     return connection.peek(list.replyBytes());
   }
 

@@ -99,6 +99,17 @@ class CallListTest {
   }
 
   @Test
+  void aLongReplyCanBePeekedAtWhole() throws IOException {
+    list.output(100_000);
+    CallList.Call pid = list.call(Syscall.GETPID);
+    list.end();
+    proxy.send(list);
+
+    assertThat(list.parse(proxy.peek(list)).of(pid)).isEqualTo(proxy.pid());
+    assertThat(proxy.receive(list).of(pid)).isEqualTo(proxy.pid());
+  }
+
+  @Test
   void aForkedProxyRunsListsOfItsOwn() throws IOException {
     try (Proxy child = proxy.fork(0)) {
       assertThat(pidOf(child)).isEqualTo(child.pid()).isNotEqualTo(pidOf(proxy));
