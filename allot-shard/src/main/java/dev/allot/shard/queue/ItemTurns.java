@@ -14,8 +14,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ final class ItemTurns {
   /** A report lists at most this many tasks of a queue. */
   private static final int MOST_LISTED = 128;
 
-  /** A task that has started before goes before all others. */
+  /** Goes before all others. */
   private static final Turn AGAIN =
       new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, 0, Turn.State.READY);
 
@@ -91,9 +93,8 @@ final class ItemTurns {
   @Nullable List<Turn> ask(
       LimitedQueues queues, boolean byItem, Predicate<TaskQueue> open, int lacking, int limit) {
     List<Listed> all = new ArrayList<>();
-    for (int i = 0; i < Math.min(lacking, limit); i++) {
-      all.add(new Listed(AGAIN, null));
-    }
+    again(queues.near, open, Math.min(lacking, limit))
+        .forEach(turn -> all.add(new Listed(turn, null)));
     asked = List.of();
     gone.clear();
     if (byItem
@@ -104,6 +105,39 @@ final class ItemTurns {
     all.sort(Comparator.comparing(Listed::turn, Turn.ORDER));
     asked = all.stream().filter(each -> each.turn.state() == Turn.State.READY).toList();
     return all.stream().map(Listed::turn).toList();
+  }
+
+  /**
+   * The turns of tasks that have started before. Each keeps its item's place, as a restored shard
+   * may have started a later item than the others have come to.
+   */
+  private static List<Turn> again(
+      Collection<TaskQueue> queues, Predicate<TaskQueue> open, int count) {
+    if (count <= 0) {
+      return List.of();
+    }
+    List<Turn> turns = new ArrayList<>();
+    queues.stream()
+        .filter(open)
+        .sorted(Comparator.comparingInt(TaskQueue::priority).reversed())
+        .flatMap(
+            queue ->
+                Stream.concat(queue.returned.stream(), queue.pausing.stream())
+                    .map(TaskRef::index)
+                    .sorted()
+                    .map(index -> Map.entry(queue, index)))
+        .limit(MOST_LISTED)
+        .forEach(task -> turns.add(turnAgainOf(task.getKey(), task.getValue())));
+    turns.sort(Turn.ORDER);
+    while (turns.size() < count) {
+      turns.add(turns.isEmpty() ? AGAIN : turns.getLast());
+    }
+    return turns.subList(0, count);
+  }
+
+  private static Turn turnAgainOf(TaskQueue queue, long index) {
+    Long item = queue.load(index).spec().itemInOrder();
+    return item == null ? AGAIN : new Turn(queue.priority(), item, AGAIN.kind(), Turn.State.READY);
   }
 
   /** A queue cannot reorder, so an item that came after a higher one shares that one's place. */

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -244,6 +245,25 @@ class BackupStoriesTest {
           .hasSize(TASKS_PER_REQUEST)
           .allMatch(run -> run.fromMs() >= endMs);
     }
+  }
+
+  @Test
+  void aLimitedJobKeepsItsOrderThoughItsShardsHadComeToDifferentItems() {
+    Stage stage = original(1, 12);
+    stage.submit(
+        LongStream.range(0, 60)
+            .mapToObj(item -> inItem("steps", item).maxRunning(1).sleepMs(300L).build())
+            .toList());
+    SimulatedBackup backup = SimulatedBackup.take(stage, _ -> stage.world.runForMs(1_900));
+
+    Stage restored = empty(stage, 1, 5);
+    backup.restore(restored, () -> {});
+    restored.world.runForMs(120_000);
+
+    assertThat(PipelineStage.job(restored, "steps").succeeded()).isEqualTo(60);
+    assertThat(PipelineStage.runsOf(restored, "steps"))
+        .map(run -> Long.parseLong(itemOf(run)))
+        .isSorted();
   }
 
   @Test
