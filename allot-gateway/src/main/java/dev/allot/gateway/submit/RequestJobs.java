@@ -533,7 +533,9 @@ public final class RequestJobs {
     Set<JobRef> from = new LinkedHashSet<>();
     entries.values().stream()
         .filter(entry -> entry.opened != null && entry.opened.mayCloseCycle())
-        .forEach(entry -> from.add(entry.name));
+        .forEach(
+            // A new cycle passes through a new wait, or through the link from a rerun's origin.
+            entry -> from.addAll(rerun == null ? entry.awaited : Set.of(entry.name)));
     if (from.isEmpty()) {
       then.run();
       return;
