@@ -57,7 +57,7 @@ final class JobCall {
   /** A call that mixes lanes is one client's, and counts toward the first. */
   private int lane() {
     return request instanceof Request.Deliver mail
-        ? Letter.laneOf(mail.letters().getFirst())
+        ? shard.jobs().laneOf(mail.letters().getFirst())
         : jobs.getFirst().lane();
   }
 
@@ -107,7 +107,7 @@ final class JobCall {
     if (next < mail.letters().size()) {
       shard
           .turns()
-          .goOn(Letter.laneOf(mail.letters().get(next)), what(), () -> deliver(mail, next));
+          .goOn(shard.jobs().laneOf(mail.letters().get(next)), what(), () -> deliver(mail, next));
     } else {
       shard.jobs().afterCommit(() -> reply.accept(new Response.Noted()));
     }

@@ -122,7 +122,7 @@ public final class ShardJobs {
     random = context.random();
     loop = context.loop();
     ownStore = context.store();
-    mail = new JobMail(term, batch, context.loop());
+    mail = new JobMail(term, () -> state.level, batch, context.loop());
     home =
         new JobHome(
             state,
@@ -317,6 +317,12 @@ public final class ShardJobs {
     return jobs.stream().map(rows::tallyOf).toList();
   }
 
+  public int laneOf(Letter letter) {
+    TaskQueue asker =
+        letter instanceof Letter.ItemsEnded ended ? state.queues.get(ended.queue()) : null;
+    return asker != null ? asker.key().lane() : Letter.laneOf(letter);
+  }
+
   /** Answers false if it has only taken a step toward handling the letter. */
   public boolean receiveOrPrepare(int from, Letter letter) {
     if (letter instanceof Letter.Report report
@@ -354,6 +360,7 @@ public final class ShardJobs {
       case Letter.Unpark unpark -> controls.receive(unpark);
       case Letter.Verdict verdict -> gates.receive(verdict);
       case Letter.AskItems asked -> watches.receive(asked);
+      case Letter.TellWatchers page -> watches.receive(page);
       case Letter.ItemsEnded ended -> items.receive(ended);
       case Letter.Census census -> reports.receive(census);
       case Letter.CensusReturn answer -> home.receive(from, answer);

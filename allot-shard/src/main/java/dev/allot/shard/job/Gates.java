@@ -19,6 +19,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.spec.WaitKind;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -277,8 +278,10 @@ public final class Gates {
   /** The dependencies that still hold the queue back. */
   public static List<Dependency> awaitedBy(QueueRow queue) {
     List<Dependency> all = queue.key().dependenciesAt(queue.gate());
+    BitSet passed = new BitSet();
+    queue.gate().passed().stream().filter(place -> place >= 0).forEach(passed::set);
     return IntStream.range(0, queue.gate().decided() ? 0 : all.size())
-        .filter(place -> !queue.gate().passed().contains(place))
+        .filter(place -> !passed.get(place))
         .mapToObj(all::get)
         .toList();
   }

@@ -179,6 +179,7 @@ public final class ItemWaits {
       if (!batch.hasRoom()) {
         mail.post(
             state.shard,
+            queue.key().lane(),
             new Letter.ItemsEnded(queue.id, ended.ending(), indexes.subList(i, indexes.size())));
         return;
       }

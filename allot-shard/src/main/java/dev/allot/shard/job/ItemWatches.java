@@ -1,9 +1,11 @@
 package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
@@ -30,21 +32,24 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the queues that wait for single tasks of this shard how those have ended. A task that is
  * awaited has a row of its watchers, which only a queue that is marked as watched looks for.
  */
 public final class ItemWatches {
+  /** A row with this many watchers becomes a page, and the next ones begin it anew. */
+  private static final int FULL_PAGE = 500;
 
   /**
    * @param reruns those in which to seek the item if this task fails
    */
   private record Watcher(int shard, long queue, int index, List<JobRef> reruns) {}
 
-  private record Watchers(List<Watcher> all) {}
+  private record Watchers(List<Watcher> all, @Since(8) @Nullable Integer pages) {}
 
-  private record Answer(int shard, long queue, ItemEnding ending) {}
+  private record Answer(int lane, int shard, long queue, ItemEnding ending) {}
 
   private record Question(List<JobRef> jobs, int shard, long queue) {}
 
@@ -138,7 +143,7 @@ public final class ItemWatches {
               if (key == null || key.jobId() != job.id()) {
                 // A rerun is asked only for a task that has failed, and may have left it out.
                 boolean leftOut = TaskId.parse(item) != null && tally.mayHaveExpired() == 0;
-                answer(watcher, leftOut ? ItemEnding.FAILED : ItemEnding.MISSING);
+                answer(job.lane(), watcher, leftOut ? ItemEnding.FAILED : ItemEnding.MISSING);
                 return;
               }
               TaskRow row =
@@ -146,13 +151,11 @@ public final class ItemWatches {
               if (row.spec() != null) {
                 watchers.put(key.task(), watcher);
               } else if (onlySuccesses) {
-                answer(watcher, ItemEnding.SUCCEEDED);
+                answer(job.lane(), watcher, ItemEnding.SUCCEEDED);
               } else {
                 String id = new TaskId(state.shard, key.task()).toString();
-                tell(
-                    watcher,
-                    requireNonNull(
-                        blocks.computeIfAbsent(row.resultBlock(), results::tasksById).get(id)));
+                Task task = blocks.computeIfAbsent(row.resultBlock(), results::tasksById).get(id);
+                tell(job.lane(), List.of(watcher), key.task(), endingOf(requireNonNull(task)));
               }
             });
     watchers.asMap().forEach(this::watch);
@@ -173,12 +176,15 @@ public final class ItemWatches {
 
   private void watch(TaskRef task, Collection<Watcher> more) {
     byte[] stored = batch.read(RowKeys.watchers(task));
-    List<Watcher> known =
-        stored == null ? List.of() : Codec.PLAIN.decode(stored, Watchers.class).all();
-    batch.replace(
-        RowKeys.watchers(task),
-        stored,
-        new Watchers(Stream.concat(known.stream(), more.stream()).distinct().toList()));
+    Watchers known =
+        stored == null ? new Watchers(List.of(), null) : Codec.PLAIN.decode(stored, Watchers.class);
+    if (known.all().size() >= FULL_PAGE && state.level >= 8) {
+      int page = requireNonNullElse(known.pages(), 0) + 1;
+      batch.insert(RowKeys.watchers(task, page), new Watchers(known.all(), null));
+      known = new Watchers(List.of(), page);
+    }
+    List<Watcher> all = Stream.concat(known.all().stream(), more.stream()).distinct().toList();
+    batch.replace(RowKeys.watchers(task), stored, new Watchers(all, known.pages()));
     TaskQueue queue = requireNonNull(parking.load(task.queue()));
     if (!queue.watched) {
       queue.watched = true;
@@ -188,34 +194,53 @@ public final class ItemWatches {
 
   /** Call it when one of the queue's tasks gets its result. */
   public void finished(TaskQueue queue, Task task) {
+    if (queue.watched) {
+      TaskRef ref = requireNonNull(TaskId.parse(task.id())).ref();
+      receive(new Letter.TellWatchers(queue.key().lane(), ref, 0, endingOf(task)));
+    }
+  }
+
+  /** Page 0 is the task's own row, which counts the others. */
+  public void receive(Letter.TellWatchers due) {
     byte[] key =
-        queue.watched ? RowKeys.watchers(requireNonNull(TaskId.parse(task.id())).ref()) : null;
-    byte[] stored = key == null ? null : batch.read(key);
-    if (key != null && stored != null) {
-      batch.delete(new Store.Row(key, stored));
-      Codec.PLAIN.decode(stored, Watchers.class).all().forEach(watcher -> tell(watcher, task));
+        due.page() == 0 ? RowKeys.watchers(due.task()) : RowKeys.watchers(due.task(), due.page());
+    byte[] stored = batch.read(key);
+    if (stored == null) {
+      return;
+    }
+    batch.delete(new Store.Row(key, stored));
+    Watchers watchers = Codec.PLAIN.decode(stored, Watchers.class);
+    tell(due.lane(), watchers.all(), due.task(), due.ending());
+    int next = requireNonNullElse(watchers.pages(), due.page() - 1);
+    if (next > 0) {
+      mail.post(state.shard, new Letter.TellWatchers(due.lane(), due.task(), next, due.ending()));
     }
   }
 
-  private void tell(Watcher watcher, Task task) {
+  private static ItemEnding endingOf(Task task) {
     if (task.state() == Task.State.SUCCEEDED) {
-      answer(watcher, ItemEnding.SUCCEEDED);
-    } else if (task.wasSkipped()) {
-      answer(watcher, ItemEnding.SKIPPED);
-    } else if (watcher.reruns().isEmpty()) {
-      answer(watcher, ItemEnding.FAILED);
-    } else {
-      // A rerun's key ends in the id of the task that it repeats.
-      questions
-          .computeIfAbsent(
-              new Question(watcher.reruns(), watcher.shard(), watcher.queue()),
-              _ -> new TreeMap<>())
-          .put(watcher.index(), task.id());
+      return ItemEnding.SUCCEEDED;
+    }
+    return task.wasSkipped() ? ItemEnding.SKIPPED : ItemEnding.FAILED;
+  }
+
+  private void tell(int lane, List<Watcher> watchers, TaskRef task, ItemEnding ending) {
+    for (Watcher watcher : watchers) {
+      if (ending != ItemEnding.FAILED || watcher.reruns().isEmpty()) {
+        answer(lane, watcher, ending);
+      } else {
+        // A rerun's key ends in the id of the task that it repeats.
+        questions
+            .computeIfAbsent(
+                new Question(watcher.reruns(), watcher.shard(), watcher.queue()),
+                _ -> new TreeMap<>())
+            .put(watcher.index(), new TaskId(state.shard, task).toString());
+      }
     }
   }
 
-  private void answer(Watcher watcher, ItemEnding ending) {
-    answers.put(new Answer(watcher.shard(), watcher.queue(), ending), watcher.index());
+  private void answer(int lane, Watcher watcher, ItemEnding ending) {
+    answers.put(new Answer(lane, watcher.shard(), watcher.queue(), ending), watcher.index());
   }
 
   /** Posts the letters of the batch that is about to be appended. */
@@ -226,6 +251,7 @@ public final class ItemWatches {
             (to, indexes) ->
                 mail.post(
                     to.shard(),
+                    to.lane(),
                     new Letter.ItemsEnded(to.queue(), to.ending(), List.copyOf(indexes))));
     questions.forEach(
         (of, items) ->

@@ -10,14 +10,18 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * A shard's outbox. A letter is stored in the batch that causes it, and sent until its receiver has
- * committed it, by this owner or a later one.
+ * committed it, by this owner or a later one. Each lane's letters to a shard have a line of their
+ * own, and keep their order.
  */
 public final class JobMail {
   private static final int LETTERS_PER_ROW = 100;
@@ -35,16 +39,32 @@ public final class JobMail {
 
   private record Bundle(List<Letter> letters) {}
 
+  /** Below level 8 all lanes share this line. Its letters are older, and go first. */
+  private static final int SHARED = -1;
+
+  private record Line(int shard, int lane) {
+    static final Comparator<Line> ORDER =
+        Comparator.comparingInt(Line::shard).thenComparingInt(Line::lane);
+
+    byte[] key(long term, long number) {
+      return lane == SHARED
+          ? RowKeys.mail(shard, term, number)
+          : RowKeys.laneMail(shard, lane, term, number);
+    }
+  }
+
   private final long term;
+  private final IntSupplier level;
   private final ShardBatch batch;
   private final Loop loop;
-  private final Map<Integer, List<Letter>> unsealed = new TreeMap<>();
-  private final Map<Integer, Route> routes = new TreeMap<>();
+  private final Map<Line, List<Letter>> unsealed = new TreeMap<>(Line.ORDER);
+  private final NavigableMap<Line, Route> routes = new TreeMap<>(Line.ORDER);
   private Courier courier = (_, _, onAnswer) -> onAnswer.accept(false);
   private long nextRow;
   private long committedUpTo;
 
-  public JobMail(long term, ShardBatch batch, Loop loop) {
+  public JobMail(long term, IntSupplier level, ShardBatch batch, Loop loop) {
+    this.level = level;
     this.term = term;
     this.batch = batch;
     this.loop = loop;
@@ -53,19 +73,34 @@ public final class JobMail {
   /** Call it in the turn in which the shard opens. It sends what earlier owners left. */
   public void sendBy(Courier newCourier) {
     courier = newCourier;
-    for (int shard = 0; ; shard++) {
-      List<Store.Row> first =
-          batch.scan(RowKeys.mail(shard, 0, 0), RowKeys.mail(Integer.MAX_VALUE, 0, 0), 1, 1);
-      if (first.isEmpty()) {
+    resumeFrom(new Line(0, SHARED));
+    resumeFrom(new Line(0, 0));
+  }
+
+  private void resumeFrom(Line first) {
+    byte[] end = new Line(Integer.MAX_VALUE, first.lane).key(0, 0);
+    for (byte[] from = first.key(0, 0); ; ) {
+      List<Store.Row> rows = batch.scan(from, end, 1, 1);
+      if (rows.isEmpty()) {
         return;
       }
-      shard = RowKeys.firstIntOf(first.getFirst().key());
-      loop.afterMicros(0, routeTo(shard)::sendNext);
+      byte[] key = rows.getFirst().key();
+      Line line =
+          new Line(
+              RowKeys.firstIntOf(key), first.lane == SHARED ? SHARED : RowKeys.laneOfMail(key));
+      loop.afterMicros(0, routeOf(line)::sendNext);
+      from = line.key(Long.MAX_VALUE, 0);
     }
   }
 
   public void post(int shard, Letter letter) {
-    unsealed.computeIfAbsent(shard, _ -> new ArrayList<>()).add(letter);
+    post(shard, Letter.laneOf(letter), letter);
+  }
+
+  /** For a letter that names no job. */
+  void post(int shard, int lane, Letter letter) {
+    Line line = new Line(shard, level.getAsInt() >= 8 ? lane : SHARED);
+    unsealed.computeIfAbsent(line, _ -> new ArrayList<>()).add(letter);
     batch.use();
   }
 
@@ -75,11 +110,10 @@ public final class JobMail {
       return;
     }
     unsealed.forEach(
-        (shard, letters) ->
+        (line, letters) ->
             Lists.partition(letters, LETTERS_PER_ROW)
-                .forEach(
-                    some -> batch.insert(RowKeys.mail(shard, term, nextRow++), new Bundle(some))));
-    List<Route> due = unsealed.keySet().stream().map(this::routeTo).toList();
+                .forEach(some -> batch.insert(line.key(term, nextRow++), new Bundle(some))));
+    List<Route> due = unsealed.keySet().stream().map(this::routeOf).toList();
     unsealed.clear();
     long upTo = nextRow;
     batch.afterCommit(
@@ -89,29 +123,30 @@ public final class JobMail {
         });
   }
 
-  private Route routeTo(int shard) {
-    return routes.computeIfAbsent(shard, Route::new);
+  private Route routeOf(Line line) {
+    return routes.computeIfAbsent(line, Route::new);
   }
 
-  /** The letters to one shard, of which one call at a time is under way. */
+  /** The letters of one line, of which one call at a time is under way. */
   private final class Route {
-    private final int shard;
+    private final Line line;
     private byte[] from;
     private boolean busy;
 
-    Route(int shard) {
-      this.shard = shard;
-      from = RowKeys.mail(shard, 0, 0);
+    Route(Line line) {
+      this.line = line;
+      from = line.key(0, 0);
     }
 
     void sendNext() {
-      if (!busy) {
+      Route older = routes.get(new Line(line.shard, SHARED));
+      if (!busy && (older == null || !older.busy)) {
         batch.guarded(this::send);
       }
     }
 
     private void send() {
-      byte[] end = RowKeys.mail(shard, term, committedUpTo);
+      byte[] end = line.key(term, committedUpTo);
       List<Store.Row> rows =
           Arrays.compareUnsigned(from, end) < 0
               ? batch.scan(from, end, ROWS_PER_CALL, BYTES_PER_CALL)
@@ -122,7 +157,10 @@ public final class JobMail {
             rows.stream()
                 .flatMap(row -> Codec.PLAIN.decode(row.value(), Bundle.class).letters().stream())
                 .toList();
-        courier.deliver(shard, letters, taken -> batch.guarded(() -> answered(rows, taken)));
+        courier.deliver(line.shard, letters, taken -> batch.guarded(() -> answered(rows, taken)));
+      } else if (line.lane == SHARED) {
+        List.copyOf(routes.subMap(line, false, new Line(line.shard + 1, SHARED), false).values())
+            .forEach(Route::sendNext);
       }
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.Since;
 import dev.allot.env.Notifier;
 import dev.allot.lane.Lane;
+import dev.allot.task.TaskRef;
 import dev.allot.view.AuditRecord;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,7 @@ public sealed interface Letter {
       case MayExpire question -> question.job.lane();
       case SiblingExpired answer -> answer.job.lane();
       case SiblingLeft news -> news.expired.lane();
+      case TellWatchers page -> page.lane;
       case Unpark unpark -> unpark.job.lane();
       case AskItems asked -> asked.jobs.getFirst().lane();
       case Verdict verdict -> verdict.of.on.lane();
@@ -126,6 +128,12 @@ public sealed interface Letter {
 
   /** The answer for the queue's tasks that have these indexes. */
   record ItemsEnded(long queue, ItemEnding ending, List<Integer> indexes) implements Letter {}
+
+  /**
+   * From a shard to itself: the watchers on this page of the task, and on earlier ones, are due.
+   */
+  @Since(8)
+  record TellWatchers(int lane, TaskRef task, int page, ItemEnding ending) implements Letter {}
 
   /** To the home: the queue waits no longer, unless it has grown beyond this many tasks since. */
   record Unfollow(JobRef job, long queue, long tasks) implements Letter {}

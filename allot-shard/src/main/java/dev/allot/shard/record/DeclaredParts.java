@@ -67,7 +67,10 @@ final class DeclaredParts {
   }
 
   List<String> triesAt(String name) {
-    return open.keySet().stream().filter(part -> stemOf(part).equals(stemOf(name))).toList();
+    String stem = stemOf(name);
+    return open.keySet().stream()
+        .filter(part -> part.startsWith(stem) && stemOf(part).equals(stem))
+        .toList();
   }
 
   private static String stemOf(String part) {

@@ -37,6 +37,7 @@ public final class RowKeys {
   private static final byte USAGE = 'U';
   private static final byte EDGE = 'W';
   private static final byte EXPECTED = 'X';
+  private static final byte LANE_MAIL = 'Y';
   private static final byte BEGIN_TIME = 'b';
   private static final byte PARKED_COUNTS = 'c';
   private static final byte JOB_INDEX_MARK = 'g';
@@ -141,6 +142,11 @@ public final class RowKeys {
 
   public static byte[] watchers(TaskRef task) {
     return paired(WATCHERS, task.queue(), task.index());
+  }
+
+  @Since(8)
+  public static byte[] watchers(TaskRef task, int page) {
+    return Bytes.concat(watchers(task), Ints.toByteArray(page));
   }
 
   public static byte[] key(int lane, String key) {
@@ -328,6 +334,20 @@ public final class RowKeys {
 
   public static byte[] mail(int shard, long term, long number) {
     return named(MAIL, shard, "", 2 * Long.BYTES).putLong(term).putLong(number).array();
+  }
+
+  @Since(8)
+  public static byte[] laneMail(int shard, int lane, long term, long number) {
+    return named(LANE_MAIL, shard, "", Integer.BYTES + 2 * Long.BYTES)
+        .putInt(lane)
+        .putLong(term)
+        .putLong(number)
+        .array();
+  }
+
+  @Since(8)
+  public static int laneOfMail(byte[] row) {
+    return ByteBuffer.wrap(row).getInt(1 + Integer.BYTES);
   }
 
   @Since(7)

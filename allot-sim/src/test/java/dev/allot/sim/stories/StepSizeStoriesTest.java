@@ -8,14 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
 import dev.allot.lane.LaneTree;
+import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.Request;
 import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Machine;
+import dev.allot.testkit.Observer;
 import dev.allot.testkit.StepMeter;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +33,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With eight times as much of what one lane can pile up, no step is over twice as large. */
 class StepSizeStoriesTest {
@@ -73,19 +82,79 @@ class StepSizeStoriesTest {
         });
   }
 
+  @ParameterizedTest
+  @Tag("sweep")
+  @ValueSource(booleans = {true, false})
+  void manyTasksFollowOneItem(boolean succeeds) {
+    assertBounded(
+        succeeds ? 8_000 : 4_000,
+        (stage, followers) -> {
+          OpenPart part = new OpenPart("a", "prep", "p", 0L, false);
+          List<TaskRequest> item = tasks(1, i -> task("prep", i).hold(true));
+          stage.send(item, part);
+          List<TaskRequest> tasks =
+              tasks(followers, i -> task("j", i).key("u" + i).position(1L).afterEach("prep"));
+          Lists.partition(tasks, 4_000).forEach(stage::submit);
+
+          StepMeter meter = new StepMeter(stage.world);
+          stage.close("a", "prep", "p");
+          stage.world.runForMs(3_000);
+          long largest = meter.largestBytes();
+          if (succeeds) {
+            stage.<List<Job>>call(
+                (api, reply) ->
+                    api.changeJob(new JobChange("a", "prep", false, null), null, reply));
+          } else {
+            PipelineStage.cancel(stage, "prep");
+          }
+          stage.world.runForMs(15_000);
+          assertThat(succeeds ? job(stage).succeeded() : job(stage).cancelled())
+              .isEqualTo(followers.longValue());
+          return largest;
+        });
+  }
+
   @Test
-  void aLetterAddsManyWatchersToOneItem() {
+  void theSearchForACycleReadsOnlyWhatANewWaitLeadsTo() {
     Stage stage = stage();
-    OpenPart part = new OpenPart("a", "prep", "p", 0L, false);
-    stage.send(tasks(1, i -> task("prep", i).sleepMs(5_000L)), part);
-    stage.submit(tasks(2_000, i -> task("j", i).key("u" + i).position(1L).afterEach("prep")));
+    stage.submit(tasks(201, i -> task("prep" + i, 1).hold(true)));
+    List<TaskRequest> tasks = tasks(201, i -> task("j", i).after(List.of("prep" + i)));
+    stage.submit(tasks.subList(0, 200));
+    List<String> read = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof CallMessage.Call call
+                && call.request() instanceof Request.ReadWaits waits) {
+              waits.names().forEach(job -> read.add(job.job()));
+            }
+          }
+        });
 
-    StepMeter meter = new StepMeter(stage.world);
-    stage.close("a", "prep", "p");
-    stage.world.runForMs(10_000);
+    stage.submit(List.of(tasks.getLast()));
 
-    assertThat(job(stage).state()).isEqualTo(Job.State.SUCCEEDED);
-    assertThat(meter.largestBytes()).isLessThan(1 << 20);
+    assertThat(read).isSubsetOf("prep201");
+    assertThat(job(stage).waiting()).isEqualTo(201);
+  }
+
+  @Test
+  @Tag("sweep")
+  void oneLanesLettersHoldUpNoOtherLanesFollower() {
+    Stage stage = stage();
+    List<String> sources = IntStream.range(0, 100).mapToObj(i -> "s" + i).toList();
+    stage.submit(tasks(100, i -> task(sources.get(i - 1), 1).hold(true)));
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(10));
+    stage.submit(tasks(1_000, i -> task("f" + i, 1).after(sources)));
+
+    long fromMs = stage.world.nowMs();
+    TaskRequest first = TaskRequest.builder("b").job("first").sleepMs(1L).build();
+    stage.submit(List.of(first, first.toBuilder().job("next").after(List.of("first")).build()));
+    stage.world.runForMs(5_000);
+
+    assertThat(PipelineStage.runsOf(stage, "next"))
+        .singleElement()
+        .matches(run -> run.fromMs() - fromMs < 600, "started within 600 ms");
   }
 
   @Test

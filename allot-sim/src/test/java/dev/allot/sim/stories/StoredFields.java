@@ -48,6 +48,7 @@ final class StoredFields {
           Map.entry("48", "shard.record.RecordStore$GapRow"),
           Map.entry("49", "shard.model.JobRef"),
           Map.entry("4d", "shard.job.JobMail$Bundle"),
+          Map.entry("59", "shard.job.JobMail$Bundle"),
           Map.entry("4e", "shard.record.RecordStore$Counter"),
           Map.entry("53", "shard.ShardJobs$Mark"),
           Map.entry("57", "shard.record.WaitGraph$Edge"),
@@ -79,7 +80,7 @@ final class StoredFields {
    * JobRowFormatTest} pins.
    */
   private static final Set<String> UNSAMPLED =
-      Set.of("47", "58", "77", "4d", "62", "68", "63", "6a", "6c", "71", "76", "78");
+      Set.of("47", "58", "77", "4d", "59", "62", "68", "63", "6a", "6c", "71", "76", "78");
 
   private static final int SHARD_DIGITS = 4;
 
