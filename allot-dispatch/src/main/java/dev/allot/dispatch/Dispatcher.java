@@ -6,6 +6,7 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
+import dev.allot.lane.Lane;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
@@ -14,6 +15,7 @@ import dev.allot.scheduler.decider.Rest;
 import dev.allot.shard.Shard;
 import dev.allot.shard.claim.TrackRecords;
 import dev.allot.shard.store.Pace;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.shard.store.SharedCommits;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
@@ -48,6 +50,7 @@ public final class Dispatcher {
   private final Gossip gossip;
   private final Homed homed;
   private final Pace pace;
+  private final ShardCosts costs;
   private final TrackRecords trackRecords;
   private final SharedCommits commits;
   private final Consumer<Amendment> propose;
@@ -72,13 +75,21 @@ public final class Dispatcher {
             context, router, shards, loadTable, transfers, limits, this::scheduleRound);
     scheduler = new Scheduling(parts);
     pace = new Pace(context.loop(), context.store());
+    costs =
+        new ShardCosts(
+            context.loop(), () -> router.view().poolConfig().lanes(), context.trace()::log);
     trackRecords = new TrackRecords(context.loop(), router);
     commits = new SharedCommits(context.loop());
   }
 
   public void open(int id, ShardLog log) {
+    costs.meter(id, Lane.ROOT, "opening it", () -> load(id, log));
+  }
+
+  private void load(int id, ShardLog log) {
     Shard shard =
-        new Shard(id, log, context, router, pace, trackRecords, commits, this::scheduleRound);
+        new Shard(
+            id, log, context, router, pace, costs, trackRecords, commits, this::scheduleRound);
     OwnedShard owned = new OwnedShard(shard, limits);
     shards.put(id, owned);
     followView(router.view());
@@ -322,6 +333,7 @@ public final class Dispatcher {
 
   private List<Trouble> ownTroubles() {
     List<Trouble> troubles = homed.troubles();
+    costs.troubles().forEach(words -> troubles.addFirst(new Trouble(context.self(), words)));
     for (OwnedShard owned : shards.values()) {
       troubles.addAll(owned.troubles());
     }

@@ -5,6 +5,7 @@ import dev.allot.env.Context;
 import dev.allot.env.PeerId;
 import dev.allot.env.Room;
 import dev.allot.env.Scope;
+import dev.allot.lane.Lane;
 import dev.allot.ledger.Account;
 import dev.allot.ledger.Counter;
 import dev.allot.ledger.Currency;
@@ -41,6 +42,7 @@ import dev.allot.shard.store.ColdReads;
 import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.shard.store.SharedCommits;
 import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.shard.usage.ChargeTally;
@@ -114,6 +116,7 @@ public final class Shard {
       Context context,
       Router router,
       Pace pace,
+      ShardCosts costs,
       TrackRecords trackRecords,
       SharedCommits commits,
       Runnable onChange) {
@@ -132,6 +135,7 @@ public final class Shard {
             log.term(),
             router.view().poolConfig().lanes(),
             new TaskCache(batch),
+            costs,
             loop,
             records);
     state.openOn(router.view().shards().set(id).replicas(), context.random());
@@ -433,7 +437,7 @@ public final class Shard {
   /** Does the chores. */
   public void tick() {
     ticks++;
-    batch.guarded(this::doChores);
+    state.turns.meter(Lane.ROOT, "its chores", () -> batch.guarded(this::doChores));
   }
 
   /** Whether this tick is one for the chores that look at every lane. Shards take turns. */
@@ -487,7 +491,8 @@ public final class Shard {
   /** Appends the open batch, unless it had better wait for an earlier one to commit. */
   public void flushIfDue() {
     if (batch.due()) {
-      batch.guarded(() -> balance(state.laneParts.size() <= FEW_LANES));
+      Runnable write = () -> balance(state.laneParts.size() <= FEW_LANES);
+      state.turns.meter(Lane.ROOT, "writing", () -> batch.guarded(write));
     }
   }
 

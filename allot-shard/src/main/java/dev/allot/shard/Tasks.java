@@ -155,8 +155,7 @@ public final class Tasks {
             loop.inBulk(this, () -> batch.guarded(() -> admitNext(lane)));
           }
           if (batch.writable() && !anyLaneIsClosing(next.tasks)) {
-            List<Admitted> answers = admit(NewTask.unpack(next.tasks));
-            batch.afterCommit(() -> next.reply.accept(answers));
+            state.turns.meter(lane, "taking tasks", () -> admit(next));
           } else {
             next.reply.accept(null);
           }
@@ -177,6 +176,11 @@ public final class Tasks {
     } else if (row != null) {
       state.queueOf(ref);
     }
+  }
+
+  private void admit(Arrival arrival) {
+    List<Admitted> answers = admit(NewTask.unpack(arrival.tasks));
+    batch.afterCommit(() -> arrival.reply.accept(answers));
   }
 
   /** Tasks that the job's record has not counted, or has lost count of, show damage. */

@@ -15,6 +15,7 @@ import dev.allot.routing.Router;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.view.Member;
 import dev.allot.view.Relief;
 import dev.allot.view.ShardOverview;
@@ -85,7 +86,7 @@ public final class StatusReader {
                                         loads.troubles().stream(),
                                         slowPeers(view),
                                         relievedPeers(view),
-                                        silentPeers(view))
+                                        silentPeers(view, loads.troubles()))
                                     .toList(),
                                 list.slotsOpen(),
                                 list.unavailable(),
@@ -221,9 +222,16 @@ public final class StatusReader {
             });
   }
 
-  private static Stream<PoolStatus.Trouble> silentPeers(View view) {
+  /** It leaves out those that have said which work made them late. */
+  private static Stream<PoolStatus.Trouble> silentPeers(View view, List<PoolStatus.Trouble> told) {
+    Set<String> overworked =
+        told.stream()
+            .filter(trouble -> trouble.what().startsWith(ShardCosts.LATE_FROM_WORK))
+            .map(PoolStatus.Trouble::peer)
+            .collect(Collectors.toSet());
     return view.members().stream()
         .filter(peer -> peer.silent() && peer.state() == Member.State.UP)
+        .filter(peer -> !overworked.contains(peer.id().toString()))
         .map(
             peer ->
                 new PoolStatus.Trouble(

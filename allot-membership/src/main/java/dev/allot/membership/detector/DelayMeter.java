@@ -24,6 +24,9 @@ public final class DelayMeter {
   /** A thread that gets this much of a core is late from its work, as its successor would be. */
   private static final double MOST_BUSY = 0.6;
 
+  /** Less than it takes to be found silent. */
+  private static final long LONG_STEP_MS = 50;
+
   private final Loop loop;
   private final Window stalls = new Window();
   private final Window syncs = new Window();
@@ -35,6 +38,9 @@ public final class DelayMeter {
   private long cpuThenMicros;
   private long coreWaitThenMicros;
   private long longestStallMs;
+  private long dueAtMs = Long.MAX_VALUE;
+  private long cpuWhenSetMicros;
+  private long lateFromWorkAtMs = Long.MIN_VALUE / 2;
   private long syncedMs;
   private long syncCount;
   private Delays delays = new Delays(UNKNOWN, UNKNOWN, UNKNOWN);
@@ -96,14 +102,30 @@ public final class DelayMeter {
   private void setTimer() {
     phase = (phase + GOLDEN_RATIO) % 1;
     long gapMs = 1 + (long) (phase * (seated ? LONGEST_GAP_MS : LONGEST_GAP_UNSEATED_MS));
-    long dueAtMs = loop.nowMs() + gapMs;
-    long cpuMicros = loop.cpuMicros();
+    dueAtMs = loop.nowMs() + gapMs;
+    cpuWhenSetMicros = loop.cpuMicros();
     loop.afterMs(
         gapMs,
         () -> {
-          long workedMs = (loop.cpuMicros() - cpuMicros) / 1000;
-          longestStallMs = Math.max(longestStallMs, loop.nowMs() - dueAtMs - workedMs);
+          noteLateness();
           setTimer();
         });
+  }
+
+  private void noteLateness() {
+    long lateMs = loop.nowMs() - dueAtMs;
+    long workedMs = (loop.cpuMicros() - cpuWhenSetMicros) / 1000;
+    longestStallMs = Math.max(longestStallMs, lateMs - workedMs);
+    if (lateMs > 0 && workedMs >= Math.max(LONG_STEP_MS, MOST_BUSY * lateMs)) {
+      lateFromWorkAtMs = loop.nowMs();
+    }
+  }
+
+  /** Whether its own work has held the thread up within this time. */
+  boolean wasLateFromWork(long withinMs) {
+    if (loop.nowMs() > dueAtMs) {
+      noteLateness();
+    }
+    return loop.nowMs() - lateFromWorkAtMs <= withinMs;
   }
 }

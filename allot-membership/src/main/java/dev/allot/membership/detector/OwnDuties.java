@@ -116,7 +116,8 @@ public final class OwnDuties {
     }
     wasOnProbation = member.onProbation();
     wasPassedOver = wasOnProbation && (wasPassedOver || member.silent());
-    silentAgain &= wasOnProbation;
+    // A shard that held this peer up would do the same to the next.
+    silentAgain = silentAgain && wasOnProbation && !meter.wasLateFromWork(CONFIRM_MS);
   }
 
   private boolean onTrial() {

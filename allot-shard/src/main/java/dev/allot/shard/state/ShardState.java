@@ -23,6 +23,7 @@ import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.OwnerMessage;
 import dev.allot.task.TaskRef;
@@ -144,13 +145,19 @@ public final class ShardState {
   private BiConsumer<TaskQueue, TaskSpec> onGranted = (_, _) -> {};
 
   public ShardState(
-      int shard, long term, LaneTree lanes, TaskCache cache, Loop loop, List<ShardRecord> journal) {
+      int shard,
+      long term,
+      LaneTree lanes,
+      TaskCache cache,
+      ShardCosts costs,
+      Loop loop,
+      List<ShardRecord> journal) {
     this.loop = loop;
     this.shard = shard;
     this.cache = cache;
     this.lanes = lanes;
     ledgers = new ShardLedgers(shard);
-    turns = new LaneTurns(cache.batch, loop);
+    turns = new LaneTurns(shard, cache.batch, costs, loop);
     limits = new JobLimits(shard, term, () -> era, cache.batch, turns, loop);
     closings = new Closings(loop);
     isNew = journal.isEmpty();

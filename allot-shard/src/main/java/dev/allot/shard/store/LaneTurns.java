@@ -18,12 +18,16 @@ public final class LaneTurns {
 
   private record Line(Deque<Step> urgent, Deque<Step> others) {}
 
+  private final int shard;
   private final ShardBatch batch;
+  private final ShardCosts costs;
   private final Loop loop;
   private final Map<Integer, Line> lines = new HashMap<>();
 
   /** The loop must close with the shard. */
-  public LaneTurns(ShardBatch batch, Loop loop) {
+  public LaneTurns(int shard, ShardBatch batch, ShardCosts costs, Loop loop) {
+    this.shard = shard;
+    this.costs = costs;
     this.batch = batch;
     this.loop = loop;
   }
@@ -42,19 +46,33 @@ public final class LaneTurns {
     join(lane).urgent.addLast(new Step(what, work));
   }
 
+  /** For work that has had its turn in another way. */
+  public void meter(int lane, String what, Runnable work) {
+    costs.meter(shard, lane, what, work);
+  }
+
   private Line join(int lane) {
     Line line =
         lines.computeIfAbsent(lane, _ -> new Line(new ArrayDeque<>(1), new ArrayDeque<>(1)));
-    // Together they count as one owner, or many lanes would crowd out the intake of tasks.
-    loop.inBulk(new Owner(lane), 1.0 / lines.size(), () -> step(lane, line));
+    askForTurn(lane, line);
     return line;
   }
 
+  private void askForTurn(int lane, Line line) {
+    // Together they count as one owner, or many lanes would crowd out the intake of tasks.
+    loop.inBulk(new Owner(lane), 1.0 / lines.size(), () -> step(lane, line));
+  }
+
   private void step(int lane, Line line) {
+    long restMs = line.urgent.isEmpty() ? costs.restMs(shard, lane) : 0;
+    if (restMs > 0) {
+      loop.afterMs(restMs, () -> askForTurn(lane, line));
+      return;
+    }
     Step step = line.urgent.isEmpty() ? line.others.removeFirst() : line.urgent.removeFirst();
     if (line.urgent.isEmpty() && line.others.isEmpty()) {
       lines.remove(lane);
     }
-    batch.guarded(step.work);
+    meter(lane, step.what, () -> batch.guarded(step.work));
   }
 }

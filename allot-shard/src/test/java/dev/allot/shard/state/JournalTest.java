@@ -13,6 +13,7 @@ import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskRef;
 import dev.allot.testkit.ManualLoop;
@@ -91,6 +92,13 @@ class JournalTest {
   }
 
   private ShardState stateFrom(List<ShardRecord> records) {
-    return new ShardState(0, 1, lanes, new TaskCache(batch), new ManualLoop(), records);
+    return new ShardState(
+        0,
+        1,
+        lanes,
+        new TaskCache(batch),
+        new ShardCosts(new ManualLoop(), () -> lanes, _ -> {}),
+        new ManualLoop(),
+        records);
   }
 }

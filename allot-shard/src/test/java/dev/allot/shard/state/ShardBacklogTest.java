@@ -22,6 +22,7 @@ import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.spec.TaskSpec;
 import dev.allot.task.Shape;
 import dev.allot.task.TaskId;
@@ -41,7 +42,14 @@ class ShardBacklogTest {
   private final MemoryLog log = new MemoryLog();
   private final ShardBatch batch = new ShardBatch(log, () -> {});
   private final ShardState state =
-      new ShardState(0, 1, lanes, new TaskCache(batch), new ManualLoop(), List.of());
+      new ShardState(
+          0,
+          1,
+          lanes,
+          new TaskCache(batch),
+          new ShardCosts(new ManualLoop(), () -> lanes, _ -> {}),
+          new ManualLoop(),
+          List.of());
   private final JobRows jobs = new JobRows(state, batch, batch::append);
   private final ShardBacklog backlog = new ShardBacklog(state, batch, jobs);
   private final Parking parking = new Parking(state, batch, jobs);

@@ -16,6 +16,7 @@ import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.shard.store.ShardCosts;
 import dev.allot.testkit.ManualLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,14 @@ class ChargeHistoryTest {
   private final MemoryLog log = new MemoryLog();
   private final ShardBatch batch = new ShardBatch(log, () -> {});
   private final ShardState state =
-      new ShardState(0, 1, lanes, new TaskCache(batch), loop, List.of());
+      new ShardState(
+          0,
+          1,
+          lanes,
+          new TaskCache(batch),
+          new ShardCosts(new ManualLoop(), () -> lanes, _ -> {}),
+          loop,
+          List.of());
   private final ChargeTally tally = new ChargeTally(state, batch, loop);
   private final ChargeHistory history = new ChargeHistory(state, batch, tally, batch::append, loop);
 

@@ -122,6 +122,18 @@ class ReliefStoriesTest {
   }
 
   @Test
+  void norDoSilencesThatItsOwnWorkExplainsCostItThem() {
+    for (int round = 0; round < 2; round++) {
+      sick.machine().occupyMicros(900_000);
+      assertThat(work(2_000, () -> member().silent())).isLessThan(2_000);
+      work(40_000, () -> !member().onProbation());
+      work(2_000, () -> false);
+    }
+
+    assertThat(relieved()).isEmpty();
+  }
+
+  @Test
   void peersThatAllWaitForCoresKeepTheirDutiesThoughOneWaitsLongerAtATime() {
     stage.world.machines().forEach(machine -> machine.setCoreWaits(2, 8));
     sick.machine().setCoreWaits(40, 60);
