@@ -18,12 +18,13 @@ import cloudpickle
 from allot import _annotations, _environment, _globals, _pickler, _program
 from allot._changed_modules import PLAIN, SetUp, refuse_changes
 from allot._comparison import Expected
+from allot._folder import identify_folder
 from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
 from allot._own_code import is_own_module
 from allot._parcel import COMPARED, Pieces, TooLargeError
 from allot._preload import module_of
-from allot._shared_arrays import SharedArrays
+from allot._shared_arrays import SharedArrays, reduce_mapped
 
 cloudpickle.register_pickle_by_value(_pickler)
 cloudpickle.register_pickle_by_value(_annotations)
@@ -48,6 +49,7 @@ class Head(NamedTuple):
     needs_new_process: bool
     has_set_up: bool
     expected: Expected | None
+    folder: tuple[str, int, str]
 
 
 class PickledCall(NamedTuple):
@@ -102,6 +104,7 @@ def dumps(
         needs_new_process=not packages <= sys.stdlib_module_names,
         has_set_up=set_up.call is not None,
         expected=expected,
+        folder=identify_folder(),
     )
 
 
@@ -178,7 +181,7 @@ class _ArgumentPickler(_annotations.AnnotationsPickler, _pickler.ReferringPickle
 
     def reducer_override(self, value: Any) -> Any:
         self.modules.add(module_of(value))
-        reduced = super().reducer_override(value)
+        reduced = reduce_mapped(value) or super().reducer_override(value)
         is_definition = reduced is not NotImplemented and isinstance(value, (type, FunctionType))
         is_module = isinstance(value, ModuleType)
         if (
@@ -301,6 +304,8 @@ class _CallPickler(_annotations.AnnotationsPickler):
                 raise pickle.PicklingError(f"os.{name} does not travel; {_environment.ADVICE}")
             return getattr, (os, name)
         self.modules.add(module_of(value))
+        if mapped := reduce_mapped(value):
+            return mapped
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:
             if self._open_definitions and not isinstance(value, (type, enum.Enum)):

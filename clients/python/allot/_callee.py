@@ -20,6 +20,7 @@ from typing import Any, BinaryIO
 
 import cloudpickle
 
+from allot._folder import WorkingFolder
 from allot._parcel import (
     CALL_FOLDER,
     COMPARED,
@@ -61,7 +62,8 @@ def _not_loaded(error: Exception) -> _Outcome:
 class _Loader:
     """Each call gets its own copy of the function, unless an initializer has set that up."""
 
-    def __init__(self) -> None:
+    def __init__(self, folder: WorkingFolder | None) -> None:
+        self._folder = folder
         self._kept: Any = None
         self._comparison: Any = None
         self._failure: _Outcome | None = None
@@ -93,8 +95,10 @@ class _Loader:
 
     def run(self, loaded: tuple[Any, Any, Any, list[type]]) -> _Outcome:
         outcome = self._failure or _call(*loaded)
+        raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
+        if self._folder and not self._failure and (lack := self._folder.lack()):
+            self._failure = _failed("cannot_travel", lack, raised)
         if self._comparison and not self._failure:
-            raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
             self._refuse(self._comparison.after_call(), raised)
         return self._failure or outcome
 
@@ -186,10 +190,9 @@ class _Cutoff:
         return int(self._begun * part)
 
 
-def _call_each(items: list[memoryview], cutoff: _Cutoff | None) -> list[_Outcome]:
+def _call_each(items: list[memoryview], cutoff: _Cutoff | None, loader: _Loader) -> list[_Outcome]:
     outcomes: list[_Outcome] = []
     call, size, garbage = items[0], 0, 0
-    loader = _Loader()
     items.reverse()
     while items and not (cutoff and size > _CHUNK_OUTCOME_BYTES):
         if garbage > _GARBAGE_BYTES:
@@ -263,12 +266,18 @@ def _pack_outcomes(
 
 
 def serve(
-    version: str, key: str, parcel: bytes, stem: str | None, stored_from: int, hides_files: bool
+    version: str,
+    key: str,
+    parcel: bytes,
+    stem: str | None,
+    stored_from: int,
+    hides_files: bool,
+    folder: tuple[str, int, str] | None,
 ) -> int:
     """Prints the outcomes as the last line, and returns the exit code.
 
     All that the calls print goes to standard error. Outcomes of `stored_from` bytes go to the file
-    store, unless that is 0.
+    store, unless that is 0. With no `folder`, the task has chosen its own.
     """
     reply = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
@@ -290,7 +299,7 @@ def serve(
             # Under another key this is a rerun, for which nobody would send the rest.
             if len(items) > 2 and os.environ["ALLOT_TASK_KEY"].startswith(key):
                 cutoff = _Cutoff(reply)
-            outcomes = _call_each(items, cutoff)
+            outcomes = _call_each(items, cutoff, _Loader(folder and WorkingFolder(*folder)))
     parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem, stored_from)
     with reply:
         reply.write(b"\n" + binascii.b2a_base64(parcel, newline=False))

@@ -90,6 +90,8 @@ class Caller:
         self._store = store
         own_files = template.send, template.collect, template.may_collect, template.input_from
         self._has_own_files = any(own_files)
+        if template.cwd is not None and not self._has_own_files:
+            template = replace(template, cwd=str(Path(template.cwd).absolute()))
         self._stored_from = 0
         if store and not folder:
             # A call that cannot run again must not leave its outcome on one peer.
@@ -128,7 +130,8 @@ class Caller:
         env = {_arguments.VARIABLE: argv}
         if any(call.head.expected for call in calls):
             env[KEY_VARIABLE] = HASH_KEY
-        room = self._room - len(ascii((env, name, key, key, stem, preloaded)))
+        folder = None if self._has_own_files or self._template.cwd else calls[0].head.folder
+        room = self._room - len(ascii((env, name, key, key, stem, preloaded, folder)))
 
         def spill(data: Pieces) -> bytes:
             if stem or not self._store:
@@ -149,7 +152,8 @@ class Caller:
             command=[*(self._template.command or ()), name],
             # Any Python 3 can read this much, and then say if its version differs.
             stdin=pickle.dumps(
-                (*task, self._stored_from, bool(sets) and not self._has_own_files), protocol=4
+                (*task, self._stored_from, bool(sets) and not self._has_own_files, folder),
+                protocol=4,
             ),
             env={**(self._template.env or {}), **env},
             fork_server=server,

@@ -239,6 +239,8 @@ class _Server:
             self.libc.prctl(_PR_SET_DUMPABLE, 1, 0, 0, 0)
             if numpy := sys.modules.get("numpy.random"):
                 numpy.seed()
+            if torch := sys.modules.get("torch.random"):
+                torch.default_generator.seed()
             signal.pthread_sigmask(signal.SIG_SETMASK, ())
             return False
         if signal.sigtimedwait([signal.SIGTERM], 0):

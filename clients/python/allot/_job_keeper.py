@@ -46,14 +46,19 @@ class JobKeeper:
     @property
     def is_behind(self) -> bool:
         """Whether the pool may take the job for whole, though it is not."""
-        return self._must_abandon or self.is_opening
+        return self._may_abandon or self.is_opening
+
+    @property
+    def _may_abandon(self) -> bool:
+        """That ends the job, so it waits for the last call. The open part bars a success."""
+        return self._must_abandon and not self._wants_open
 
     @property
     def is_opening(self) -> bool:
         return self._wants_open and self._open_part is None
 
     def fail(self) -> None:
-        """The pool will never have one of the calls, so no follower of the job may run."""
+        """The pool will never have one of the calls, so the job must not succeed."""
         if not self._has_failed:
             self._has_failed = self._must_abandon = True
             self.crew.wake()
@@ -80,15 +85,17 @@ class JobKeeper:
             self._wants_open = False
             self.crew.wake()
 
-    def close_at_exit(self) -> None:
-        """Its threads have ended, and no new one can start."""
+    def close_at_exit(self, *, has_crashed: bool) -> None:
+        """Its threads have ended, and no new one can start. An outage leaves the job open."""
         if part := self._open_part:
             self._wants_open, self._open_part = False, None
             self._is_hurried = lambda: True
-            self._declare(part, last=True)
+            is_whole = not (has_crashed or self._must_abandon)
+            if is_whole or self._insist("failed", self._ask_to_abandon, self._is_hurried):
+                self._declare(part, last=True)
 
     def _next_step(self) -> Callable[[], None] | None:
-        if self._must_abandon:
+        if self._may_abandon:
             return self._abandon
         if self._wants_open:
             return None if self._open_part else self._open
@@ -97,10 +104,11 @@ class JobKeeper:
 
     def _abandon(self) -> None:
         """Like a cancel, it outwaits any outage, as the job would else succeed without a call."""
-        self._insist(
-            "failed", lambda: self._client._abandon_job(self._lane, self._job), lambda: False
-        )
+        self._insist("failed", self._ask_to_abandon, lambda: False)
         self._must_abandon = False
+
+    def _ask_to_abandon(self) -> None:
+        self._client._abandon_job(self._lane, self._job)
 
     def _open(self) -> None:
         self._declare(part := secrets.token_hex(8), last=False)
@@ -119,10 +127,13 @@ class JobKeeper:
 
     def _insist(
         self, verb: str, request: Callable[[], None], is_hurried: Callable[[], bool]
-    ) -> None:
+    ) -> bool:
         while True:
             try:
-                return request()
+                request()
             except Exception as error:
                 if is_hurried() or not wait_out(self._job, error):
-                    return _log.warning("job %s could not be %s: %s", self._job, verb, error)
+                    _log.warning("job %s could not be %s: %s", self._job, verb, error)
+                    return False
+            else:
+                return True

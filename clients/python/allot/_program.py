@@ -13,7 +13,16 @@ import re
 import zlib
 from types import ModuleType
 
-from allot import _arguments, _callee, _comparison, _digest, _fork_server, _parcel, _pickler
+from allot import (
+    _arguments,
+    _callee,
+    _comparison,
+    _digest,
+    _folder,
+    _fork_server,
+    _parcel,
+    _pickler,
+)
 
 BOOT = (
     "import pickle,sys,zlib;s,*a=pickle.load(sys.stdin.buffer);"
@@ -54,7 +63,7 @@ def _packed(text: str) -> bytes:
     return zlib.compress(re.sub(_SPACED, lambda part: part[1] or part[2], narrow).encode(), 9)
 
 
-_STRIPPED = _stripped(_parcel, _arguments, _pickler, _callee, _fork_server)
+_STRIPPED = _stripped(_parcel, _arguments, _pickler, _folder, _callee, _fork_server)
 SOURCE = _packed(_STRIPPED)
 
 

@@ -1,5 +1,6 @@
-"""Global arrays that share memory share it on the peer too. NumPy pickles each as a copy."""
+"""Arrays that share memory share it on the peer too, or are read-only. NumPy pickles copies."""
 
+import mmap
 import sys
 from collections.abc import Iterable, Iterator
 from types import SimpleNamespace
@@ -62,6 +63,25 @@ class SharedArrays:
             layout = each.shape, each.dtype, memory, each.ctypes.data - start, each.strides
             flag = each.flags.writeable, None, None, self._numpy.ndarray.setflags
             self.reductions[id(each)] = self._numpy.ndarray, layout, *flag
+
+
+def reduce_mapped(value: Any) -> Any:
+    """A read-only copy of an array whose writes reach a file or other processes. Otherwise None.
+
+    Mapping the file on the peer would lose writes too, as NFS stores whole pages.
+    """
+    numpy = sys.modules.get("numpy")
+    if not (numpy and issubclass(type(value), numpy.ndarray) and value.flags.writeable):
+        return None
+    owner = value
+    while not isinstance(owner, mmap.mmap):
+        if isinstance(owner, numpy.memmap) and owner.mode == "c":
+            return None
+        owner = owner.obj if isinstance(owner, memoryview) else getattr(owner, "base", None)
+        if owner is None:
+            return None
+    (view := value.view()).flags.writeable = False
+    return type(value).view, (view,), False, None, None, numpy.ndarray.setflags
 
 
 def _overlapping(arrays: Iterable[Any]) -> Iterator[tuple[list[Any], int, int]]:

@@ -112,6 +112,7 @@ class Tracker:
         self.closed = False
         self._sealed = False
         self._dropped = False
+        self._has_begun = False
         self._cancels_all = False
         self._inherited = False
         # By their tasks' keys. An entry is open until its future is done.
@@ -163,7 +164,7 @@ class Tracker:
 
     def _expect_more(self) -> None:
         if not (self.closed or self._sealed or self._dropped):
-            self._keeper.may_grow = True
+            self._has_begun = self._keeper.may_grow = True
             self._keeper.keep_open()
 
     def rest(self) -> None:
@@ -182,9 +183,15 @@ class Tracker:
         self._dropped = True
         self.rest()
 
-    def close_at_exit(self) -> None:
+    def break_off(self) -> None:
+        """An exception has kept the program from adding whatever calls it still had."""
+        with self._lock:
+            if self._has_begun and not (self.closed or self._sealed or self._inherited):
+                self._keeper.fail()
+
+    def close_at_exit(self, *, has_crashed: bool) -> None:
         if not self._inherited and not (self._unsent or self._keeper.holds):
-            self._keeper.close_at_exit()
+            self._keeper.close_at_exit(has_crashed=has_crashed)
 
     def end_chunk(self, *, is_whole: bool) -> None:
         with self._lock:
@@ -196,6 +203,7 @@ class Tracker:
     def failed(self, error: Exception) -> TaskFuture[Any]:
         """The future of a call that cannot be sent."""
         with self._lock:
+            self._expect_more()
             self._keeper.fail()
         future: TaskFuture[Any] = TaskFuture(self._client)
         future.set_exception(error)

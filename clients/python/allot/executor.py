@@ -98,10 +98,12 @@ class Executor(futures.Executor):
         self._client = client
         self._lane = template.lane
         self._set_up = set_up
+        # An executor may live wholly inside an `except` block.
+        self._handled_at_start = sys.exc_info()[1]
         # These are promises to each call, which the pool can keep only for a task.
         self._may_chunk = not (template.time_limit_ms or template.retries or template.at_most_once)
-        # An item's number is that of its task.
-        self._may_chunk &= template.after_each is None
+        # An item's number is that of its task, and the rest of a chunk would run last.
+        self._may_chunk &= template.after_each is None and template.max_running != 1
         self._new_tracker = new_tracker
         self._tracker = new_tracker()
         # A wrong URL, token or lane shows by now. Later the executor waits out any outage.
@@ -143,14 +145,28 @@ class Executor(futures.Executor):
         A `chunksize` makes one task of so many calls. They share one copy, as in a local pool, and
         the first of them to raise ends the task.
         """
+        if chunksize is not None and chunksize < 1:
+            raise ValueError("chunksize must be at least 1")
+        try:
+            return self._map(fn, iterables, timeout, chunksize, options)
+        except BaseException:
+            self._tracker.break_off()
+            raise
+
+    def _map(
+        self,
+        fn: Callable[..., _T],
+        iterables: Sequence[Iterable[Any]],
+        timeout: float | None,
+        chunksize: int | None,
+        options: dict[str, Any],
+    ) -> Iterator[_T]:
         if chunksize is None and self._may_chunk and not options:
             from allot._map import Map
 
             rows = zip(*iterables, strict=False)
             chunks_of = Map(self._tracker, self._client, self._lane, _name(fn))
             return chunks_of.start(fn, rows, timeout, self._set_up)
-        if chunksize is not None and chunksize < 1:
-            raise ValueError("chunksize must be at least 1")
         if chunksize in (None, 1):
             return super().map(fn, *iterables, timeout=timeout, **options)
 
@@ -169,7 +185,14 @@ class Executor(futures.Executor):
         self._tracker.seal()
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """`cancel_futures` also kills the calls that have started."""
+        """`cancel_futures` also kills the calls that have started.
+
+        If an exception has led here, as through `with` or `finally`, the job fails.
+        """
+        error = sys.exc_info()[1]
+        is_clean_exit = isinstance(error, SystemExit) and not error.code
+        if error is not None and error is not self._handled_at_start and not is_clean_exit:
+            self._tracker.break_off()
         self._tracker.close(wait=wait, cancel=cancel_futures)
 
     def __exit__(
@@ -202,8 +225,10 @@ def _start_afresh() -> None:
 @atexit.register
 def _close_jobs() -> None:
     """A program need not shut its executors down. Only one that is killed leaves its jobs open."""
+    # At a prompt, an exception does not end the program.
+    has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
     for executor in list(_executors):
-        executor._tracker.close_at_exit()
+        executor._tracker.close_at_exit(has_crashed=has_crashed)
 
 
 if hasattr(os, "register_at_fork"):

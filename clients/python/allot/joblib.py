@@ -1,13 +1,11 @@
 """Importing this gives joblib the backend "allot"."""
 
-import os
+import inspect
 import queue
-import sys
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import replace
-from functools import partial
 from typing import Any, cast
 
 from joblib import register_parallel_backend
@@ -17,6 +15,9 @@ from allot._tracker import TaskFuture
 from allot.client import Client
 from allot.executor import Executor
 from allot.model import TaskRequest
+
+# joblib always passes these, which are about its own processes.
+_OF_EVERY_PARALLEL = "max_nbytes temp_folder mmap_mode prefer require verbose context".split()  # noqa: SIM905
 
 
 class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
@@ -31,26 +32,16 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         tasks: str | TaskRequest,
         client: Client | None = None,
         *,
-        python: str = sys.executable,
-        shared_folder: str | os.PathLike[str] | None = None,
-        preload: Sequence[str] = (),
-        max_workers: int | None = None,
-        initializer: Callable[..., object] | None = None,
-        initargs: Iterable[Any] = (),
+        nesting_level: int | None = None,
+        inner_max_num_threads: int | None = None,
         **options: Any,
     ) -> None:
-        super().__init__(**options)
+        super().__init__(nesting_level=nesting_level, inner_max_num_threads=inner_max_num_threads)
+        inspect.signature(Executor).bind(tasks, client, **options)
+        options["initargs"] = tuple(options.get("initargs", ()))
         self._tasks = TaskRequest(tasks) if isinstance(tasks, str) else tasks
         self._client = client or Client()
-        self._open = partial(
-            Executor,
-            python=python,
-            shared_folder=shared_folder,
-            preload=preload,
-            max_workers=max_workers,
-            initializer=initializer,
-            initargs=tuple(initargs),
-        )
+        self._options = options
         self._executor: Executor | None = None
         # Several of joblib's `Parallel` can use one backend at once, and may not end each other's.
         self._runs = 0
@@ -67,7 +58,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         slots: int = self._client.status()["slots"]
         return max(2, slots + 1 + (n_jobs or -1))
 
-    def configure(self, n_jobs: int | None = 1, parallel: Any = None, **_: Any) -> int:
+    def configure(self, n_jobs: int | None = 1, parallel: Any = None, **options: Any) -> int:
+        if unknown := sorted(options.keys() - _OF_EVERY_PARALLEL):
+            raise TypeError(f"give {', '.join(unknown)} to parallel_config, and not to Parallel")
         self.parallel = parallel
         return self.effective_n_jobs(n_jobs)
 
@@ -117,7 +110,7 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         threads = str(self.inner_max_num_threads or self._tasks.slots or 1)
         env = dict.fromkeys(self.MAX_NUM_THREADS_VARS, threads) | dict(self._tasks.env or {})
         tasks = replace(self._tasks, env=env, job=self._tasks.job or "joblib")
-        return self._open(tasks, self._client)
+        return Executor(tasks, self._client, **self._options)
 
 
 register_parallel_backend("allot", Backend)

@@ -15,7 +15,8 @@ PEER = '''
 import pickle, sys, zlib
 source, items = pickle.load(sys.stdin.buffer)
 exec(zlib.decompress(source))
-failures = [pickle.loads(f[0]) for f, _ in _call_each([*map(memoryview, items)], None) if f]
+outcomes = _call_each([*map(memoryview, items)], None, _Loader(None))
+failures = [pickle.loads(f[0]) for f, _ in outcomes if f]
 lacks = [f[1].split()[6] for f in failures if "would lack a change" in str(f[1])]
 print(lacks[0] if lacks else failures[0][0] if failures and failures[0][0] != "raised" else "sent")
 '''

@@ -3,13 +3,15 @@
 import decimal
 import importlib
 import importlib.util
+import inspect
 import random
 import time
 import unittest
 from collections.abc import Iterator
 from contextlib import ExitStack
+from unittest import mock
 
-from allot import TaskRequest
+from allot import Executor, TaskRequest
 from tests.local_pool import PoolTestCase
 from tests.test_executor import wait_until
 
@@ -54,6 +56,19 @@ class JoblibTest(PoolTestCase):
         other = self.parallel(n_jobs=2, return_as="generator")([self.delayed(abs)(-1)])
         self.assert_ctrl_c_cancels()
         self.assertEqual(list(other), [1])
+
+    def test_every_argument_reaches_the_executor_or_is_refused(self) -> None:
+        import joblib
+
+        names = [*inspect.signature(Executor).parameters][2:]
+        given = {name: (name,) for name in names}
+        with mock.patch("allot.joblib.Executor", autospec=True) as executor:
+            joblib.parallel.BACKENDS["allot"]("batch", self.client, **given)._new_executor()
+        self.assertEqual(executor.call_args.kwargs, given)
+        with self.assertRaisesRegex(TypeError, "fresh_module"):
+            joblib.parallel_config("allot", tasks="batch", client=self.client, fresh_module=["a"])
+        with self.assertRaisesRegex(TypeError, "initializer"):
+            self.parallel(n_jobs=2, initializer=print)([self.delayed(abs)(1)])
 
     def test_later_batches_have_the_decimal_context_too(self) -> None:
         third = self.delayed(lambda: str(decimal.Decimal(1) / 3))

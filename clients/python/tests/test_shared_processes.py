@@ -100,11 +100,18 @@ class WarmInterpreterTest(SharingTestCase):
 
     def test_a_call_sees_nothing_that_an_earlier_one_left(self) -> None:
         def look_and_litter() -> Any:
+            scratch = Path(os.environ["TMPDIR"])
             handler = signal.signal(signal.SIGUSR1, signal.SIG_IGN)
             blocked = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
-            seen = hasattr(os, "litter"), os.getenv("LITTER"), [*Path().iterdir()], handler, blocked
+            seen = (
+                hasattr(os, "litter"),
+                os.getenv("LITTER"),
+                [*scratch.iterdir()],
+                handler,
+                blocked,
+            )
             vars(os)["litter"] = os.environ["LITTER"] = "yes"
-            Path("litter").touch()
+            (scratch / "litter").touch()
             os.chdir("/")
             return seen, os.environ["ALLOT_TASK_ID"], random.random()
 

@@ -1,0 +1,94 @@
+"""A call's effects on folders and mapped files reach its program, or the call fails."""
+
+import contextlib
+import glob
+import importlib.util
+import os
+import tempfile
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from allot import AllotError, Executor, TaskRequest
+from allot._folder import identify_folder
+from tests.test_executor import PATIENCE_S
+from tests.test_shared_processes import SharingTestCase
+
+
+class SurroundingsTest(SharingTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.enterContext(contextlib.chdir(self.scratch))
+        Path("data").mkdir()
+        Path("data/a").write_text("3")
+
+    def test_calls_run_in_the_folder_that_the_program_has_as_it_sends_them(self) -> None:
+        executor = self.executor()
+        written = executor.map(lambda n: Path(str(n)).write_text(str(os.listdir("data"))), range(3))  # noqa: PTH208
+        self.assertEqual(len(list(written)), 3)
+        self.assertEqual([Path(name).read_text() for name in "012"], ["['a']"] * 3)
+        relative = self.executor(cwd="data")
+        os.chdir("data")
+        for each in executor, relative:
+            self.assertEqual(each.submit(Path("a").read_text).result(PATIENCE_S), "3")
+
+    def test_the_working_folder_hides_no_module(self) -> None:
+        Path("colorsys.py").write_text("raise OSError")
+        found = self.executor().submit(lambda: __import__("colorsys").ONE_THIRD)
+        self.assertEqual(found.result(PATIENCE_S), 1 / 3)
+
+    def test_a_call_fails_if_it_needs_a_folder_that_its_peer_lacks(self) -> None:
+        def tidy() -> list[str]:
+            (own := Path("own")).touch()
+            names = [each.name for each in Path().iterdir()]
+            own.unlink()
+            Path(tempfile.gettempdir(), "left").touch()
+            return names
+
+        path, inode, boot = identify_folder()
+        needy: list[Any] = [Path("model").touch, lambda: glob.glob("data/*")]  # noqa: PTH207
+        needy.append(lambda: list(Path.cwd().glob("data/*")))
+        namesakes = [("/no/such/folder", inode, boot), (path, inode + 1, boot)]
+        namesakes += [(path, inode, "another machine")] if boot else []
+        for folder in namesakes:
+            with mock.patch("allot._call_pickle.identify_folder", return_value=folder):
+                executor = self.executor()
+                self.assertEqual(executor.submit(tidy).result(PATIENCE_S), ["own"])
+                for future in map(executor.submit, needy):
+                    with self.assertRaisesRegex(AllotError, f"does not share .* {folder[0]};"):
+                        future.result(PATIENCE_S)
+
+    @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
+    def test_a_write_to_a_mapped_file_fails(self) -> None:
+        import numpy as np
+
+        def put(array: Any) -> None:
+            array[0] = 1
+
+        executor, mapped = self.executor(), np.memmap("out", float, "w+", shape=8)
+        mapped[:] = 2
+        for array in mapped, mapped[::2], np.asarray(mapped)[1:]:
+            self.assertEqual(executor.submit(sum, array).result(PATIENCE_S), 2 * len(array))
+            for call in (put, array), (lambda held=array: put(held),):
+                self.assertRaisesRegex(ValueError, "read-only", executor.submit(*call).result)
+            self.assertRaisesRegex(ValueError, "read-only", list, executor.map(put, [array]))
+        self.assertTrue(mapped.flags.writeable)
+        for private in np.memmap("out", float, "c"), mapped.copy(), mapped + 1:
+            self.assertIsNone(executor.submit(put, private).result(PATIENCE_S))
+
+    def test_a_preloaded_pytorch_is_seeded_again_for_each_call(self) -> None:
+        Path("torch").mkdir()
+        Path("torch/__init__.py").write_text("from torch import random")
+        Path("torch/random.py").write_text(
+            "import os\nclass Generator:\n def seed(self): self.state = os.urandom(8)\n"
+            "(default_generator := Generator()).seed()"
+        )
+        # A warm interpreter does not trust files that are this new.
+        time.sleep(2.1)
+        tasks = TaskRequest("batch", near="torch", env={"PYTHONPATH": str(self.scratch)})
+        with Executor(tasks, self.client, preload=["torch"]) as executor:
+            state = "__import__('torch').random.default_generator.state"
+            states = {executor.submit(eval, state).result(PATIENCE_S) for _ in range(8)}
+        self.assertEqual(len(states), 8)

@@ -1,0 +1,15 @@
+# An executor's job succeeded with half of its calls, or ended too soon (client-15 and client-1 of 0.9.0)
+
+A model tester of clients found both.
+
+**How it showed.** A program crashed halfway through `Executor.map`. Its job succeeded, and a follower merged 50 of 100 parts. In another, one `future.cancel()` ended the job, so its clean-up ran and all later calls failed.
+
+**Cause.** The executor closed its job as whole however the program had ended. And it abandoned the job at the first call that it gave up, which the pool takes for the job's end.
+
+**Fix.** The executor notes that the job cannot succeed, keeps its part open, and abandons the job just before it closes that part. It also notes that when a map's rows raise, when `shutdown` is reached through an exception, as by `with` or `finally`, and at exit after an uncaught one. A sealed job is whole, whatever happens later. The pool's meaning of `abandoned` stays, as a new one would reopen stored jobs.
+
+**Cost.** An `--after` follower of a job with a cancelled call is cancelled at the job's end, and no longer at once. A `shutdown` inside an `except` block fails the job, even where that exception was the loop's normal end.
+
+**What is left.** Python tells no exit handler the exit code. So `sys.exit(1)` outside any `with` or `finally` still closes the job as whole, as does an exception that is caught outside them.
+
+**Tests.** `test_executor_job.py`.
