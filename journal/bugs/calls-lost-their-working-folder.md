@@ -15,3 +15,5 @@ Sending `cwd` always was the simple way. It would fail every call on a pool with
 **What is left.** Where the folder is not shared, `os.path.exists` answers no, and Python has no audit event for that. Nor does the hook see what a child process or a C library lists.
 
 **Tests.** `test_surroundings.py`. `test_a_call_sees_nothing_that_an_earlier_one_left` now litters `$TMPDIR`.
+
+**What failed.** The new code made the program that goes with each task 633 bytes longer, and a call of 250 KB no longer fitted. Its variables now travel as single letters, which took it from 11,490 bytes to 10,193.

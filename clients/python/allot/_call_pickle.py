@@ -64,8 +64,6 @@ class PickledCall(NamedTuple):
     def may_follow(self, last: "PickledCall") -> bool:
         """In one process. An initializer runs once there, and sets up only its own pickle."""
         is_set_up = not self.head.has_set_up or self.head is last.head
-        # A cache that another call has filled could no longer be compared.
-        is_set_up &= self.head.expected is None or self.head.expected == last.head.expected
         return is_set_up and not self.head.needs_new_process
 
 
@@ -162,7 +160,8 @@ class RowPickler:
 
 
 def _covers(has: Expected | None, needs: Expected) -> bool:
-    return has is not None and all({*n} <= {*h} for h, n in zip(has, needs, strict=True))
+    pairs: Any = zip(has or needs, needs, strict=True)
+    return has is not None and all({*n} <= {*h} for h, n in pairs)
 
 
 def _copied(head: Head) -> Head:

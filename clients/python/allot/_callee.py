@@ -83,10 +83,12 @@ class _Loader:
         if set_up and not self._kept:
             self._kept = loaded
             try:
-                if self._comparison:
-                    self._refuse(self._comparison.set_up(set_up[0], *set_up[1]))
-                else:
+                if not self._comparison:
                     set_up[0](*set_up[1])
+                elif lack := self._comparison.set_up(set_up[0], *set_up[1]):
+                    self._failure = _failed(
+                        "cannot_travel", f"the call would lack a change: {lack}"
+                    )
             except (Exception, SystemExit) as error:
                 cause = f"its initializer raised {error!r}"
                 self._failure = _failed("task_failed", cause, traceback.format_exc())
@@ -95,16 +97,10 @@ class _Loader:
 
     def run(self, loaded: tuple[Any, Any, Any, list[type]]) -> _Outcome:
         outcome = self._failure or _call(*loaded)
-        raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
         if self._folder and not self._failure and (lack := self._folder.lack()):
+            raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
             self._failure = _failed("cannot_travel", lack, raised)
-        if self._comparison and not self._failure:
-            self._refuse(self._comparison.after_call(), raised)
         return self._failure or outcome
-
-    def _refuse(self, lack: str | None, text: str = "") -> None:
-        if lack:
-            self._failure = _failed("cannot_travel", f"the call would lack a change: {lack}", text)
 
 
 def _call(function: Any, args: Any, kwargs: Any, definitions: list[type]) -> _Outcome:

@@ -17,8 +17,7 @@ from allot import _arguments, _call_pickle, _parcel, _preload, _program
 from allot._call_pickle import PickledCall
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
-from allot._changed_modules import HASH_KEY, PLAIN, ChangedModuleError, SetUp
-from allot._comparison import KEY_VARIABLE
+from allot._changed_modules import PLAIN, ChangedModuleError, SetUp
 from allot._local_modules import own_folders
 from allot._parcel import Pieces
 from allot._pickler import load_value
@@ -128,8 +127,6 @@ class Caller:
         context = f"{_PROGRAM_DIGEST}{sets}"
         preloaded = [*self._preload, *_preload.choose(frozenset(named))]
         env = {_arguments.VARIABLE: argv}
-        if any(call.head.expected for call in calls):
-            env[KEY_VARIABLE] = HASH_KEY
         folder = None if self._has_own_files or self._template.cwd else calls[0].head.folder
         room = self._room - len(ascii((env, name, key, key, stem, preloaded, folder)))
 

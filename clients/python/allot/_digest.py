@@ -1,6 +1,7 @@
 """A value's content in a form that can be compared later, and that runs none of its code."""
 
 import functools
+import gc
 import marshal
 import sys
 import types
@@ -14,6 +15,7 @@ from typing import Any
 # A global's name, and then those of the fields and keys that lead to a part of it.
 FieldPath = tuple[str, ...]
 CACHED = type(functools.cache(id))
+_DEFINITIONS = type, types.FunctionType, CACHED
 _PLAIN = frozenset((dict, list, tuple, set, frozenset, str, bytes, int, float, complex, bool))
 _COLLECTIONS = list, tuple, set, frozenset, deque
 # The libraries' classes that only hold what the program puts into them.
@@ -21,6 +23,7 @@ _RECORDS = frozenset(("SimpleNamespace", "Namespace", "UserDict", "UserList", "R
 # Later versions mark the objects that have other references, which changes with no change.
 _MARSHAL_VERSION = 2
 _DEEPEST = 40
+_NAMED_DEPTH = 2
 _CONTENT = "[]"
 _MOST_SETTINGS = 100
 
@@ -54,13 +57,13 @@ class Digester:
         kind = type(value)
         if value is None or kind is bool:
             return value
-        if kind is dict and depth < 2 and _may_be_settings(value):
+        if kind is dict and depth < _NAMED_DEPTH and _may_be_settings(value):
             named = {f"[{key!r}]": self.of(each, depth + 1) for key, each in list(value.items())}
             return {**named, _CONTENT: dict}
         if kind in _PLAIN:
             with suppress(ValueError):
                 return hash(marshal.dumps(value, _MARSHAL_VERSION))
-        if issubclass(kind, (type, types.FunctionType)) and self._is_read_at_home(value, depth):
+        if issubclass(kind, _DEFINITIONS) and self._is_read_at_home(value, depth):
             return Same(value)
         if id(value) in self._seen or depth > _DEEPEST:
             return kind
@@ -69,9 +72,11 @@ class Digester:
             return {"__self__": self.of(value.__self__, depth + 1), _CONTENT: Same(value.__func__)}
         content = content_of(value, lambda each: self.of(each, depth + 1))
         fields = fields_of(value, self._is_own)
+        if kind is CACHED and fields is not None:
+            content = self.of(_entries_of(value), _NAMED_DEPTH + depth)
         if fields is None:
             return Same(value) if content is None else content
-        identity = Same(value if issubclass(kind, (type, types.FunctionType)) else kind)
+        identity = Same(value if issubclass(kind, _DEFINITIONS) else kind)
         named = {name: self.of(each, depth + 1) for name, each in fields.items()}
         return {**named, _CONTENT: (identity, content)}
 
@@ -122,9 +127,12 @@ def fields_of(value: Any, is_own: Callable[[str], bool]) -> dict[str, Any] | Non
         # Python and its libraries keep their own notes under such names.
         items = list(vars(value).items())
         return {n: v for n, v in items if not (n[0] == n[-1] == "_" or n.startswith("_abc_"))}
-    if kind is types.FunctionType:
-        public = {n: v for n, v in vars(value).items() if n[0] != "_"}
-        return public if is_own(str(value.__module__)) else None
+    if kind in (types.FunctionType, CACHED):
+        return _state_of(value) if is_own(str(value.__module__)) else None
+    if kind in (staticmethod, classmethod):
+        return {"__func__": value.__func__}
+    if kind is property:
+        return {"fget": value.fget}
     if kind is types.MethodType:
         return {"__self__": value.__self__}
     bases = kind.__mro__
@@ -138,6 +146,28 @@ def fields_of(value: Any, is_own: Callable[[str], bool]) -> dict[str, Any] | Non
             with suppress(AttributeError):
                 fields[name] = member.__get__(value)
     return fields
+
+
+def _state_of(function: Any) -> dict[str, Any]:
+    """Its attributes, its default arguments, and the variables that it has closed over."""
+    state = {n: v for n, v in vars(function).items() if n[0] != "_" or n == "__wrapped__"}
+    if type(function) is types.FunctionType:
+        state |= {n: v for n in ("__defaults__", "__kwdefaults__") if (v := getattr(function, n))}
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):  # noqa: B905
+            with suppress(ValueError):
+                state[name] = cell.cell_contents
+    return state
+
+
+def _entries_of(cached: Any) -> dict[Any, Any]:
+    """`functools` shows its entries only to the collector: those of a bounded one come first."""
+    held = gc.get_referents(cached)
+    end = max(n for n, each in enumerate(held) if each is cached.__wrapped__) - 1
+    if cached.cache_info().maxsize is None or not held[end]:
+        return held[end]  # type: ignore[no-any-return]
+    start = int(held[0] is CACHED)
+    step = (end - start) // len(held[end])
+    return dict(zip(held[start:end:step], held[start + 1 : end : step], strict=True))
 
 
 def differences(old: object, new: object, path: FieldPath) -> Iterator[FieldPath]:

@@ -73,14 +73,10 @@ class Generators:
 
     def has_passed(self, value: object) -> bool:
         """Whether the code that it has followed may come by this global under another name."""
-        has_state = issubclass(type(value), (type, _pickler.CACHED))
-        return (has_state and self.has_seen(value)) or self.reads_in_module(value)
-
-    def has_seen(self, value: object) -> bool:
-        return (id(value), ()) in self._seen
-
-    def names(self) -> set[str]:
-        return {name for each in self.functions for name in _names_in(each.__code__)}
+        # A function that a peer cannot find by its name travels, with all that it has closed over.
+        is_imported = type(value) is FunctionType and not _pickler.is_local(value)
+        has_state = is_imported or issubclass(type(value), (type, _pickler.CACHED))
+        return (has_state and (id(value), ()) in self._seen) or self.reads_in_module(value)
 
     def widen(self) -> None:
         """A module can be handed to any function. It takes no generator from here on."""

@@ -111,7 +111,8 @@ def _note(module: str, record: Imported) -> Imported:
     for name, value in globals_of(module).items():
         began = time.thread_time()
         record.digests[name] = _digest(module, value)
-        if type(value) in _CONSTANT or type(record.digests[name]) is Same:
+        has_state = type(value) is FunctionType and (value.__closure__ or value.__defaults__)
+        if (type(value) in _CONSTANT and not has_state) or type(record.digests[name]) is Same:
             record.constants[name] = value
         if time.thread_time() - began > _COSTLY_S:
             record.costly.add(name)

@@ -71,9 +71,9 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
 
             return pkgutil.resolve_name, (home,)
         # These two are pickled by name, which is of no use where they have to travel.
-        if type(value) is CACHED and hasattr(value, "cache_parameters") and _is_local(value):
+        if type(value) is CACHED and hasattr(value, "cache_parameters") and is_local(value):
             return _cached, (value.__wrapped__, value.cache_parameters()), _added_to(value)
-        if isinstance(value, NewType) and _is_local(value):
+        if isinstance(value, NewType) and is_local(value):
             return NewType, (vars(value)["__name__"], value.__supertype__), vars(value)
         if type(value) is io.TextIOWrapper:
             return self._reduce_text_file(value)
@@ -276,7 +276,7 @@ def _read_by_classes(code: types.CodeType) -> list[str]:
     return names
 
 
-def _is_local(value: Any) -> bool:
+def is_local(value: Any) -> bool:
     """Whether a peer would not find it by its name."""
     found = None if value.__module__ == "__main__" else sys.modules.get(value.__module__)
     for name in value.__qualname__.split("."):

@@ -11,6 +11,7 @@ import functools
 import inspect
 import re
 import zlib
+from string import ascii_letters
 from types import ModuleType
 
 from allot import (
@@ -47,7 +48,25 @@ class _Stripper(ast.NodeTransformer):
 
     def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
         node.returns = None
-        return self.generic_visit(node)
+        self.generic_visit(node)
+        node.body = [each for each in node.body if not isinstance(each, ast.Pass)] or node.body
+        return node
+
+
+def _shorten_names(function: ast.FunctionDef) -> None:
+    """Its variables become letters. The program passes none of its own arguments by name."""
+    names = [each for each in ast.walk(function) if isinstance(each, ast.Name)]
+    arguments = [each for each in ast.walk(function) if isinstance(each, ast.arg)]
+    own = [each.arg for each in arguments]
+    own += (each.id for each in names if isinstance(each.ctx, ast.Store))
+    # An `except` binds its name by other means.
+    handlers = (each for each in ast.walk(function) if isinstance(each, ast.ExceptHandler))
+    kept = {each.name for each in handlers}
+    letters = dict(zip(dict.fromkeys(n for n in own if n not in kept), ascii_letters, strict=False))
+    for name in names:
+        name.id = letters.get(name.id, name.id)
+    for argument in arguments:
+        argument.arg = letters.get(argument.arg, argument.arg)
 
 
 # The first group is a text, or all from a formatted one on, whose spaces matter.
@@ -55,7 +74,12 @@ _SPACED = r"""(\bf['"].*|'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*")| ?([,:]|[-+*/|
 
 
 def _stripped(*modules: ModuleType) -> str:
-    return ast.unparse(_Stripper().visit(ast.parse("".join(map(inspect.getsource, modules)))))
+    tree = _Stripper().visit(ast.parse("".join(map(inspect.getsource, modules))))
+    for node in tree.body:
+        for each in node.body if isinstance(node, ast.ClassDef) else [node]:
+            if isinstance(each, ast.FunctionDef):
+                _shorten_names(each)
+    return ast.unparse(tree)
 
 
 def _packed(text: str) -> bytes:

@@ -10,7 +10,7 @@ from pathlib import Path
 # A new interpreter stands for the peer. The verdict names what was refused, here or there.
 HEAD = """
 import os, pickle, subprocess, sys
-from allot import _call_pickle, _changed_modules, _comparison, _program
+from allot import _call_pickle, _changed_modules, _program
 PEER = '''
 import pickle, sys, zlib
 source, items = pickle.load(sys.stdin.buffer)
@@ -30,7 +30,7 @@ def verdict(fn, *rows, initializer=None, initargs=(), fresh=()):
     if not any(call.head.expected for call in calls):
         return print("sent", flush=True)
     items = [item for call in calls for item in (b"".join(call.head.pieces), call.arguments)]
-    env = {"PYTHONPATH": sys.path[0], _comparison.KEY_VARIABLE: _changed_modules.HASH_KEY}
+    env = {"PYTHONPATH": sys.path[0]}
     given = pickle.dumps((_program.SOURCE, items))
     subprocess.run([sys.executable, "-c", PEER], input=given, env=env, check=True)
     return calls
@@ -47,7 +47,7 @@ class ChangedModulesTest(unittest.TestCase):
             printed = subprocess.check_output([sys.executable, main], env=env, text=True)
         self.assertEqual(printed.split(), expected.split())
 
-    def test_caches_and_loggers_that_the_script_has_used_refuse_nothing(self) -> None:
+    def test_a_filled_cache_is_refused_unless_it_is_fresh_or_set_up(self) -> None:
         module = """
             import functools, logging, threading
             LOG, LOCK = logging.getLogger("m"), threading.Lock()
@@ -76,7 +76,47 @@ class ChangedModulesTest(unittest.TestCase):
             @functools.cache
             def work(): LOG.debug("%s", (fib(9), tried(1, 2), got(3), model(), STORE.load()))
         """
-        self.assert_verdicts("sent", "import m; m.work(); verdict(m.work)", m=module)
+        script = """
+            import m
+            verdict(m.work), m.work(), verdict(lambda: (m.LOG, m.LOCK))
+            for fn in m.fib, m.tried, m.got, m.model, lambda: m.STORE.load(): verdict(fn)
+            verdict(m.work, fresh=["m"]), verdict(m.work, initializer=m.work)
+        """
+        refused = "m.MEMO m.TRIED m.GOT m.MODEL m.STORE.size"
+        self.assert_verdicts(f"sent sent {refused} sent sent", script, m=module)
+
+    def test_a_change_in_a_closure_or_a_default_argument_is_refused(self) -> None:
+        module = """
+            import functools
+            def setting():
+                rate = 1
+                def get(): return rate
+                def put(new):
+                    nonlocal rate
+                    rate = new
+                return get, put
+            get, put = setting()
+            def memoized(inner):
+                memo = {}
+                return functools.wraps(inner)(lambda n=0: memo.setdefault(n, inner(n)))
+            @memoized
+            def square(n): return n * n
+            def cube(n=0, memo={}): return memo.setdefault(n, n**3)
+            @functools.singledispatch
+            def show(value=0): pass
+        """
+        script = """
+            import m, plugin
+            from m import get
+            calls = get, lambda: m.get(), m.square, m.cube, plugin.run
+            [*map(verdict, calls)], m.put(5), [call() for call in calls], [*map(verdict, calls)]
+            for set_up in int, lambda: m.put(5): verdict(calls[1], initializer=set_up)
+        """
+        # The first travels whole, as a peer cannot find it by its name.
+        later = "sent m.get.rate m.square.memo m.cube.__defaults__"
+        plugin = "import m\n@m.show.register\ndef _(value: int): pass\ndef run(): m.show(1)"
+        expected = f"{'sent ' * 5} {later} sent m.get.rate sent"
+        self.assert_verdicts(expected, script, m=module, plugin=plugin)
 
     def test_what_only_looks_like_a_cache_is_refused(self) -> None:
         module = """
@@ -181,7 +221,7 @@ class ChangedModulesTest(unittest.TestCase):
                 return MODEL
         """
         for expected, line in (
-            ("sent", "vars(m.model()).get('rate')"),
+            ("sent", "vars(m).get('MODEL')"),
             ("m.MODEL", "m.model().rate = 5"),
             ("m.MODEL", "mine = m.model(); mine.fit(5)"),
             ("m.MODEL", "def tune(given): given.rate = 5\ntune(m.model())"),
@@ -191,21 +231,11 @@ class ChangedModulesTest(unittest.TestCase):
         ):
             self.assert_verdicts(expected, f"import m\n{line}\nverdict(m.model)", m=module)
 
-    def test_so_is_one_of_functools(self) -> None:
+    def test_one_of_functools_is_sent_while_it_is_as_the_imports_left_it(self) -> None:
         module = "import functools\n@functools.cache\ndef settings(): return {}"
-        script = "import m; m.settings()['rate'] = 5; verdict(m.settings)"
-        self.assert_verdicts("m.settings", script, m=module)
-
-    def test_a_notebooks_cells_are_its_script(self) -> None:
-        module = "MEMO = {}\ndef square(n):\n if n not in MEMO: MEMO[n] = n * n"
-        script = """
-            del __file__
-            _ih = ["", "import m; m.square(2)", "not Python"]
-            exec(_ih[1]), verdict(m.square)
-            _ih.append("m.MEMO[2] = 5")
-            exec(_ih[-1]), verdict(m.square)
-        """
-        self.assert_verdicts("sent m.MEMO", script, m=module)
+        script = "import m, app; verdict(app.run); m.settings()['rate'] = 5; verdict(app.run)"
+        app = "from m import settings\nsettings()\ndef run(): return settings()"
+        self.assert_verdicts("sent m.settings", script, m=module, app=app)
 
     def test_the_code_of_a_maps_arguments_counts(self) -> None:
         module = "RATE = 1\ndef rate(): return RATE\nclass Row:\n def run(self): return RATE"
@@ -318,7 +348,7 @@ class ChangedModulesTest(unittest.TestCase):
             model="from config import RATE\ndef rate(): return RATE",
         )
 
-    def test_a_cache_is_refused_once_its_file_has_changed(self) -> None:
+    def test_each_kind_of_cache_is_refused_once_it_is_filled(self) -> None:
         module = """
             import functools, pathlib
             FILE, ROWS, TABLE, MEMO = pathlib.Path(__file__).with_name("data"), None, {}, {}
@@ -344,14 +374,11 @@ class ChangedModulesTest(unittest.TestCase):
             readers = m.rows, m.table, m.memo, m.cached, lambda: m.bounded(1, by=2)
             readers += (lambda: m.STORE.text,)
             m.FILE.write_text("a b")
-            m.memo(1), m.bounded(1)
-            for fn in readers: fn(), verdict(fn)
-            m.FILE.write_text("a")
-            for fn in readers: verdict(fn)
-            verdict(m.memo, 2, 3), verdict(m.memo, 2, 3, 1), verdict(m.rows, fresh=["m"])
+            for fn in readers: verdict(fn), fn(), verdict(fn)
+            m.cached.cache_clear(), verdict(m.cached)
         """
-        refused = "m.ROWS m.TABLE m.MEMO m.cached m.bounded m.STORE.text"
-        self.assert_verdicts(f"{'sent ' * 6} {refused} sent m.MEMO sent", script, m=module)
+        refused = ["m.ROWS", "m.TABLE", "m.MEMO", "m.cached", "m.bounded", "m.STORE.text"]
+        self.assert_verdicts(f"sent {' sent '.join(refused)} sent", script, m=module)
 
     def test_a_cache_is_refused_for_a_change_that_no_text_shows(self) -> None:
         module = """
@@ -370,53 +397,7 @@ class ChangedModulesTest(unittest.TestCase):
         """
         self.assert_verdicts("m.SETTINGS m.MEMO", script, m=module)
 
-    def test_a_cache_that_a_call_reads_without_filling_it_is_refused(self) -> None:
-        module = """
-            RATE = None
-            def load():
-                global RATE
-                if RATE is None: RATE = 5
-            def careless(n):
-                if n: load()
-                return RATE
-            def careful(n):
-                if n:
-                    load()
-                    return RATE
-        """
-        script = "import m; m.load()\n"
-        script += "verdict(m.careless, 0), verdict(m.careless, 1), verdict(m.careful, 0)"
-        self.assert_verdicts("m.RATE sent sent", script, m=module)
-
-    def test_caches_that_each_side_has_filled_in_part_refuse_nothing(self) -> None:
-        module = """
-            import functools, sqlite3
-            SLOTS, PAIRS, ROW, WORDS, DB = {"a": None, "b": None}, {}, [-1] * 4, None, None
-            def slot_a():
-                if SLOTS["a"] is None: SLOTS["a"] = 1
-            def slot_b():
-                if SLOTS["b"] is None: SLOTS["b"] = 2
-            def pair(a, b):
-                if a not in PAIRS: PAIRS[a] = {}
-                if b not in PAIRS[a]: PAIRS[a][b] = a * b
-            def cell(n):
-                if ROW[n] < 0: ROW[n] = n
-            def words():
-                global WORDS, DB
-                if WORDS is None:
-                    WORDS, DB = {w: {*w} for w in {"ab", "cd", "ef"}}, sqlite3.connect(":memory:")
-            class Splitter:
-                def __init__(self): self.seen = {}
-                def split(self, word):
-                    if word not in self.seen: self.seen[word] = [*word]
-            @functools.cache
-            def splitter(): return Splitter()
-            def work(n):
-                (slot_a, slot_b)[n % 2](), pair(1, n), cell(n), words(), splitter().split(str(n))
-        """
-        self.assert_verdicts("sent", "import m; m.work(0); verdict(m.work, 1, 0, 3)", m=module)
-
-    def test_a_cache_is_compared_behind_other_decorators(self) -> None:
+    def test_a_cache_is_seen_behind_other_decorators(self) -> None:
         module = """
             import functools, pathlib
             FILE = pathlib.Path(__file__).with_name("data")
@@ -436,42 +417,15 @@ class ChangedModulesTest(unittest.TestCase):
         script = """
             import m
             calls = lambda: m.wrapped(), lambda: m.Static.get(), lambda: m.OfClass.get()
-            m.FILE.write_text("a"), [call() for call in calls], [*map(verdict, calls)]
-            m.FILE.write_text("b"), [*map(verdict, calls)]
+            m.FILE.write_text("a"), [*map(verdict, calls)]
+            [call() for call in calls], [*map(verdict, calls)]
         """
         self.assert_verdicts(
-            "sent sent sent m.wrapped m.Static.get m.OfClass.get", script, m=module
+            "sent sent sent m.wrapped.__wrapped__ m.Static.get.__func__ m.OfClass.get.__func__",
+            script,
+            m=module,
         )
 
-    def test_a_cached_pattern_is_compared_to_its_end(self) -> None:
-        module = """
-            import functools, pathlib, re
-            FILE = pathlib.Path(__file__).with_name("data")
-            @functools.cache
-            def words(): return re.compile("word|" * 50 + FILE.read_text())
-        """
-        script = """
-            import m
-            m.FILE.write_text("a"), m.words(), verdict(m.words)
-            m.FILE.write_text("b"), verdict(m.words)
-        """
-        self.assert_verdicts("sent m.words", script, m=module)
-
-    def test_a_cached_number_of_numpy_is_compared(self) -> None:
-        module = """
-            import functools, pathlib, numpy
-            FILE = pathlib.Path(__file__).with_name("data")
-            @functools.cache
-            def rate(): return numpy.int64(FILE.read_text())
-        """
-        script = """
-            import m
-            m.FILE.write_text("1"), m.rate(), verdict(m.rate)
-            m.FILE.write_text("2"), verdict(m.rate)
-        """
-        self.assert_verdicts("sent m.rate", script, m=module)
-
-    @unittest.expectedFailure  # It is compared only after the call.
     def test_a_cache_is_refused_if_an_entry_differed_until_it_was_evicted(self) -> None:
         module = """
             import functools, pathlib
@@ -483,7 +437,6 @@ class ChangedModulesTest(unittest.TestCase):
         script = "import m; m.FILE.write_text('a'), m.text(1), m.FILE.write_text('b')\n"
         self.assert_verdicts("m.text", script + "verdict(m.work)", m=module)
 
-    @unittest.expectedFailure  # One that is built from a set rightly differs in that.
     def test_a_cached_dict_is_refused_if_its_order_differs(self) -> None:
         module = """
             import functools, pathlib
@@ -494,7 +447,6 @@ class ChangedModulesTest(unittest.TestCase):
         script = "import m; m.FILE.write_text('ab'), m.columns(), m.FILE.write_text('ba')\n"
         self.assert_verdicts("m.columns", script + "verdict(m.columns)", m=module)
 
-    @unittest.expectedFailure  # A library's objects have no content that two processes share.
     def test_a_cache_is_refused_if_a_librarys_object_in_it_differs(self) -> None:
         module = """
             import functools, pathlib, string
@@ -505,7 +457,6 @@ class ChangedModulesTest(unittest.TestCase):
         script = "import m; m.FILE.write_text('a'), m.form(), m.FILE.write_text('b')\n"
         self.assert_verdicts("m.form", script + "verdict(m.form)", m=module)
 
-    @unittest.expectedFailure  # It looks like a lazy set-up, which must run again on a peer.
     def test_a_cache_is_refused_if_a_value_tells_whether_it_was_empty(self) -> None:
         module = """
             BEGUN = False
@@ -517,26 +468,14 @@ class ChangedModulesTest(unittest.TestCase):
         """
         self.assert_verdicts("m.BEGUN", "import m; m.is_first(); verdict(m.is_first)", m=module)
 
-    @unittest.expectedFailure  # Nothing tells a count that no value rests on from one that does.
-    def test_a_harmless_counter_refuses_nothing(self) -> None:
-        module = "CALLS = 0\ndef work():\n global CALLS; CALLS += 1"
-        self.assert_verdicts("sent", "import m; m.work(); verdict(m.work)", m=module)
-
-    def test_a_maps_rows_share_a_pickle_though_their_code_leads_to_a_cache(self) -> None:
-        module = """
-            import pathlib
-            FILE, TEXT = pathlib.Path(__file__).with_name("data"), None
-            class Row:
-                def run(self):
-                    global TEXT
-                    if TEXT is None: TEXT = FILE.read_text()
-        """
+    def test_a_maps_rows_share_a_pickle_though_their_code_needs_the_initializer(self) -> None:
+        module = "RATE = 1\nclass Row:\n def run(self): return RATE"
         script = """
             import m, operator
-            m.FILE.write_text("a"), m.Row().run()
-            calls = verdict(operator.methodcaller("run"), *(m.Row() for _ in range(9)))
+            m.RATE, run = 5, operator.methodcaller("run")
+            set_up = {"initializer": setattr, "initargs": [m, "RATE", 5]}
+            calls = verdict(run, *(m.Row() for _ in range(9)), **set_up)
             print(len({id(call.head) for call in calls}), flush=True)
-            m.FILE.write_text("b")
-            verdict(operator.methodcaller("run"), m.Row())
+            verdict(run, m.Row(), initializer=int)
         """
-        self.assert_verdicts("sent 2 m.TEXT", script, m=module)
+        self.assert_verdicts("sent 2 m.RATE", script, m=module)

@@ -35,7 +35,7 @@ class InitializerTest(alike.ScriptTestCase):
             config.pid(), config.size()
             with new_pool(initializer=int) as pool, new_pool(fresh_modules=["config"]) as fresh:
                 errors = [pool.submit(fn).exception() for fn in (config.rate, config.pid)]
-                print(pool.submit(config.size).result(), fresh.submit(config.rate).result())
+                print(fresh.submit(config.size).result(), fresh.submit(config.rate).result())
             print(*((e.code, "fresh_modules" in str(e)) for e in errors))
         """
         self.assert_prints("2 1\n('cannot_travel', True) ('cannot_travel', True)", script, "allot")

@@ -18,8 +18,8 @@ def new_pool(**options):
         return allot.Executor("batch", **options)
     return concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"), **options)
 
-def call(fn, *args):
-    with new_pool() as pool:
+def call(fn, *args, fresh=None):
+    with new_pool(**{"fresh_modules": fresh} if fresh and sys.argv[1] == "allot" else {}) as pool:
         return pool.submit(fn, *args).result(100)
 
 def own_module(name, text):
@@ -282,7 +282,7 @@ class LikeALocalPoolTest(ScriptTestCase):
             from model import ROWS
             model.limit()
             def read(): return *model.limit(), ROWS[0]["name"]
-            print(*call(read))
+            print(*call(read, fresh="model"))
         """
         self.assert_both_print("5 a b", script)
 

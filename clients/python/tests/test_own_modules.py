@@ -14,7 +14,7 @@ class OwnModulesTest(alike.ScriptTestCase):
                 def set_up(): read_into(ITEMS)
                 def total(): return set_up() or sum(ITEMS)
             ''')
-            print(prices.total(), call(prices.total))
+            print(prices.total(), call(prices.total, fresh="prices"))
         """
         self.assert_both_print("6 6", script)
 
@@ -36,7 +36,7 @@ class OwnModulesTest(alike.ScriptTestCase):
                 state.ready = state.FLAGS["ready"] = True
                 return csv.field_size_limit(), state.depth()
             state.ready = state.deep = False
-            print(*limit(), *call(limit))
+            print(*limit(), *call(limit, fresh="state"))
         """
         self.assert_both_print("5 1234 5 1234", script)
 
@@ -147,7 +147,7 @@ class OwnModulesTest(alike.ScriptTestCase):
             config.MODE = config.EXACT
             config.STORE.loaded = False
             config.read()
-            print(*call(config.read))
+            print(*call(config.read, fresh="config"))
         """
         self.assert_prints("peer True 6", script, "allot")
 

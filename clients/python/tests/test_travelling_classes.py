@@ -8,11 +8,11 @@ from pathlib import Path
 
 HEAD = """
 import subprocess, sys
-from allot import _call_pickle, _pickler
+from allot import _call_pickle, _changed_modules, _pickler
 
-def call(fn, *args):
+def call(fn, *args, fresh=()):
     peer = "import pickle,sys; (f, a, *_), *_ = pickle.load(sys.stdin.buffer); print(f(*a))"
-    data = b"".join(_call_pickle.dumps((fn, args, {})).pieces)
+    data = b"".join(_call_pickle.dumps((fn, args, {}), _changed_modules.SetUp(None, fresh)).pieces)
     subprocess.run([sys.executable, "-I", "-c", peer], input=data)
 """
 
@@ -169,7 +169,8 @@ class TravellingClassesTest(unittest.TestCase):
             class Outer:
                 class Inner:
                     z, a = 1, 2
-            call(lambda _, c: c.names, _pickler.Step(site.addsitedir, folder.name), Csv)
+            find = _pickler.Step(site.addsitedir, folder.name)
+            call(lambda _, c: c.names, find, Csv, fresh=["library"])
             call(lambda c: (c.__qualname__, [n for n in vars(c) if "_" not in n]), Outer.Inner)
         """
         self.assertEqual(run(script), ["['csv']", "('Outer.Inner', ['z', 'a'])"])
