@@ -56,6 +56,13 @@ class Changes(SlurmTestCase):
         self.assertEqual(started, f"-s|{name} started|a@example.org|$(id); x|RUNNING")
         self.assertTrue(ended.startswith(f"-s|{name} succeeded"), ended)
 
+    def test_the_notice_of_a_skipped_job_says_so(self) -> None:
+        first = self.send("-H --wrap true")
+        job = self.send(f"-d afternotok:{first} --mail-type=END --wrap true")
+        self.ok(f"scontrol release {first}")
+        self.await_state(job, "CANCELLED")
+        self.assertRegex(self.notices(job, 1)[0], r"\(wrap\) skipped: .*\|CANCELLED$")
+
     def test_a_bad_address_costs_only_the_notice(self) -> None:
         done = self.bash("sbatch -W --mail-type=END --mail-user='<you>' --wrap true")
         self.assertEqual(done.returncode, 0)
@@ -76,7 +83,8 @@ class Changes(SlurmTestCase):
         self.addCleanup(self.ok, f"scancel {job}")
         self.ok(f"scontrol update JobId={job} TimeLimit=1:00:00 ArrayTaskThrottle=3")
         self.ok(f"scontrol update JobId={job} TimeLimit+=30")
-        self.ok(f"scontrol update job {job} TimeLimit=-10")
+        self.ok(f"scontrol update job {job} TimeLimit=-9")
+        self.ok(f"scontrol update job {job} TimeLimit-=1")
         listed = f"squeue -h -j {job} -o '%t %l %K' | sort"
         expected = "PD 1:20:00 4-9%3\n" + "".join(f"R 1:20:00 {i}\n" for i in (1, 2, 3))
         self.until(lambda: self.ok(listed) == expected, 30)

@@ -7,7 +7,6 @@ import signal
 import socket
 from collections import Counter
 from contextlib import suppress
-from unittest import expectedFailure
 
 from slurm_pool import SlurmTestCase
 
@@ -80,10 +79,16 @@ class Machines(SlurmTestCase):
         code = "srun sh -c 'cat /proc/[0-9]*/comm 2>/dev/null; :' | grep -x 'sleep\\|allot-member'"
         self.assertEqual(self.job("-N3", code), ["allot-member"] * 2)
 
-    @expectedFailure  # Ranks are always dealt out in blocks.
-    def test_ranks_are_dealt_out_in_turn_if_it_asks(self) -> None:
-        code = "srun -m cyclic sh -c 'echo $SLURM_PROCID $SLURM_NODEID' 2>/dev/null | sort"
-        self.assertEqual(self.job("-N2 -n4", code), ["0 0", "1 1", "2 0", "3 1"])
+    def test_ranks_are_not_dealt_out_in_blocks_if_it_asks_for_another_way(self) -> None:
+        code = "srun -m block:cyclic true; srun -n2 -m cyclic true; ! srun -m cyclic true"
+        self.assertRegex(self.job("-N2 -n4", code)[-1], "--distribution=cyclic is not supported")
+        self.assertIn("--distribution=plane", self.fails("sbatch -N2 -m plane=2 --wrap true"))
+
+    def test_a_step_names_its_machines_with_or_without_their_domain(self) -> None:
+        code = """other=${SLURMD_NODENAME%%.*}; [ $other != $SLURMD_NODENAME ] || other+=.site.test
+            srun -w $other echo ran; ! srun -x $other echo excluded 2>/dev/null"""
+        for size in "-N1", "-N2":
+            self.assertEqual(self.job(size, code), ["ran"])
 
     def test_allot_submit_brings_its_own_srun(self) -> None:
         printed = self.ok(

@@ -280,6 +280,20 @@ class Residents(SlurmTestCase):
         for lowered in "nice", "chrt --idle 0", "choom -n 999 --":
             self.assertEqual(self.jvms_of(f"{lowered} squeue"), 1, lowered)
 
+    def test_none_is_started_under_a_limit_that_commands_would_have_to_share(self) -> None:
+        for limit in "-v 9000000", "-d 9000000", "-t 900":
+            self.assertEqual(self.jvms_of(f"ulimit {limit}; squeue; squeue; squeue"), 3, limit)
+        self.assertEqual(len(self.residents()), 1)
+
+    def test_it_declines_the_calls_for_which_it_has_too_few_files(self) -> None:
+        limited = "bash -c 'ulimit -n 208; exec \"$@\"' - "
+        self.until(lambda: self.jvms_of(limited + "squeue") == 0)
+        self.addCleanup(self.ok, "scancel -n waits")
+        for _ in range(2):
+            self.start(limited + "sbatch -W -H -J waits --wrap true")
+        self.until(lambda: self.ok("squeue -h -n waits").count("\n") == 2)
+        self.assertEqual(self.jvms_of(limited + "squeue"), 1)
+
     def test_none_is_started_where_dd_might_empty_a_file(self) -> None:
         if os.geteuid() != 0:
             self.skipTest("needs root")

@@ -199,7 +199,6 @@ class Steps(SlurmTestCase):
         self.until((self.work / "began").exists)
         self.ok(f"scancel {job}.0")
 
-    @expectedFailure  # Any command fails if it cannot print its answer.
     def test_sbatch_succeeds_once_its_job_is_sent(self) -> None:
         self.ok("sbatch --wrap true >&-")
 

@@ -95,7 +95,7 @@ class SharedJvmTest {
         };
     refusingTheSecond.set(true);
     try {
-      new Resident(calls, () -> true).start();
+      new Resident(calls, () -> true, Long.MAX_VALUE).start();
     } finally {
       refusingTheSecond.remove();
     }

@@ -79,7 +79,7 @@ final class ThroughResident {
       Path lock = Files.createSymbolicLink(folder.resolve("0.lock"), held);
       new ProcessBuilder("mkfifo", calls.toString()).start().onExit().join();
       Stream.of(folder, calls, lock).forEach(file -> file.toFile().deleteOnExit());
-      new Resident(calls, () -> true).start();
+      new Resident(calls, () -> true, Long.MAX_VALUE).start();
       slot = folder.resolve("0");
     }
     return slot;

@@ -31,7 +31,9 @@ public interface Notifier {
       @Nullable Failure failure,
       long ranMs) {}
 
-  /** The first of a job's tasks that did not succeed. */
+  /**
+   * The first of a job's tasks that did not succeed. With a success, it says that all were skipped.
+   */
   @Since(7)
   record Failure(String task, Task.State state, String reason) {}
 }

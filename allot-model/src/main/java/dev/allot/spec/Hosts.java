@@ -1,5 +1,6 @@
 package dev.allot.spec;
 
+import dev.allot.api.HostNames;
 import dev.allot.api.Since;
 import dev.allot.api.TaskRequest;
 import java.util.List;
@@ -14,8 +15,16 @@ public record Hosts(@Nullable List<String> only, @Nullable List<String> except) 
         : new Hosts(task.hosts(), task.excludeHosts());
   }
 
+  /** A name that may mean two machines rules out both, and admits only the one that bears it. */
   public boolean allow(String host) {
-    return (only == null || only.contains(host)) && (except == null || !except.contains(host));
+    if (except != null) {
+      for (String name : except) {
+        if (HostNames.mayBeAlike(name, host)) {
+          return false;
+        }
+      }
+    }
+    return only == null || only.contains(host);
   }
 
   /** Digests are stored, so this text never changes. */

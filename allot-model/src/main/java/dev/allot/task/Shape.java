@@ -187,8 +187,8 @@ public record Shape(
     if (memoryMb == 0) {
       return slots;
     }
-    long eachMb = Math.max(1, peer.memoryMb() / peer.slots());
-    return Math.clamp(Math.ceilDiv(memoryMb, eachMb), slots, peer.slots());
+    long needed = Math.ceilDiv((long) memoryMb * peer.slots(), Math.max(1, peer.memoryMb()));
+    return Math.clamp(needed, slots, peer.slots());
   }
 
   /** Whether no second such task would fit on the peer. */

@@ -76,6 +76,9 @@ final class NotifyProgram implements Notifier {
   }
 
   private static String wordOf(JobNotice notice) {
+    if (notice.state() == Job.State.SUCCEEDED && notice.failure() != null) {
+      return "skipped";
+    }
     return notice.state() == Job.State.UNFINISHED
         ? "started"
         : notice.state().name().toLowerCase(Locale.ROOT);

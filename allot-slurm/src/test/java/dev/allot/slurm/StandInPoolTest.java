@@ -1,6 +1,7 @@
 package dev.allot.slurm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,9 +22,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,23 +145,42 @@ class StandInPoolTest {
   }
 
   @Test
-  void aPoolThatKnowsNoHostsTakesAJobWhoseListsRuleNoPeerOut() throws IOException {
-    String peer =
-        "{'id': '%s', 'address': 'a:1', 'state': 'up', 'slots': 4, 'host': '%1$s', 'url': '', 'zone': '', 'labels': [%s], 'devices': {}}";
-    String peers = peer.formatted("cpu1", "") + "," + peer.formatted("big1", "'big'");
-    answer("/v1/peers", _ -> "{'epoch': 1, 'peers': [" + peers + "]}");
+  void aMachineIsNamedWithOrWithoutItsDomainAndEveryExclusionIsSent() throws IOException {
+    answerPeers(4, "w0.site.test", "w1", "twin.a", "twin.b");
+    List<String> sent = new CopyOnWriteArrayList<>();
     answer(
         "/v1/tasks",
-        body ->
-            body.contains("hosts\"")
-                ? "{'error': {'code': 'invalid', 'message': 'tasks[0].hosts: needs level 7'}}"
-                : "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'accepted', 'job_id': 7}]}");
+        body -> {
+          sent.add(body);
+          return "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'accepted', 'job_id': 7}]}";
+        });
     Duration patience = Duration.ofSeconds(5);
 
-    assertThat(run(SlurmTool.SBATCH, patience, "-pbig", "-wbig1", "-xcpu1", "--wrap=:"))
-        .endsWith(" 7\n");
-    assertThatThrownBy(() -> run(SlurmTool.SBATCH, patience, "-xcpu1", "--wrap=:"))
-        .hasMessageContaining("needs level 7");
+    run(SlurmTool.SBATCH, patience, "-ww1.site.test", "-xw0,later", "--wrap=:");
+
+    assertThat(sent.getFirst())
+        .contains("\"hosts\":[\"w1\"]", "\"exclude_hosts\":[\"later\",\"w0.site.test\"]");
+    for (String option : List.of("-xtwin", "-wtwin")) {
+      err.reset();
+      assertThatThrownBy(() -> run(SlurmTool.SBATCH, patience, option, "--wrap=:"))
+          .hasMessageContaining("may be twin.a or twin.b");
+    }
+  }
+
+  @Test
+  void aPeerWithNoSlotsIsNoNode() throws IOException {
+    answerPeers(0, "stable");
+    answer("/v1/status", _ -> "{}");
+
+    assertThat(run(SlurmTool.SINFO, Duration.ofSeconds(5), "-hN")).isEmpty();
+  }
+
+  private void answerPeers(int slots, String... hosts) {
+    String peer =
+        "{'id': 'HOST', 'address': 'a:1', 'state': 'up', 'slots': %d, 'host': 'HOST', 'url': '', 'zone': '', 'labels': [], 'devices': {}}"
+            .formatted(slots);
+    String peers = Stream.of(hosts).map(host -> peer.replace("HOST", host)).collect(joining(","));
+    answer("/v1/peers", _ -> "{'epoch': 1, 'peers': [" + peers + "]}");
   }
 
   /** A null answer drops the connection. */

@@ -26,23 +26,28 @@ import java.util.function.BooleanSupplier;
 public final class Resident {
   private static final Duration LOOK = Duration.ofMillis(200);
 
-  /** The kernel kills a process at its limit of CPU time, so the last commands get this much. */
-  private static final long SPARE_CPU_SECONDS = 30;
+  /** A call has two pipes and a connection, and may open a file. */
+  private static final int FILES_OF_A_CALL = 4;
+
+  /** For the JVM itself, and for declining calls. */
+  private static final int SPARE_FILES = 200;
 
   /** Launchers call only a resident that holds these, and start none in its place meanwhile. */
   private static final List<Integer> LOCKS = List.of(3, 4);
 
   private final Path calls;
   private final BooleanSupplier isFit;
+  private final long mostCalls;
   private final AtomicInteger open = new AtomicInteger();
   private volatile long lastUsedNs = System.nanoTime();
 
-  public Resident(Path calls, BooleanSupplier isFit) {
+  public Resident(Path calls, BooleanSupplier isFit, long mostCalls) {
+    this.mostCalls = mostCalls;
     this.calls = calls;
     this.isFit = isFit;
   }
 
-  /** The arguments are the pipe, a file to empty once it can serve, and its limit of CPU time. */
+  /** The arguments are the pipe, a file to empty once it can serve, and its limit of open files. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path calls = Path.of(arguments[0]);
     // The JVM reads these once, so a new one might differ after they have changed.
@@ -53,15 +58,15 @@ public final class Resident {
             Path.of(System.getProperty("java.home"), "lib/security/cacerts"),
             Path.of("/etc/localtime"));
     var atFirst = versionsOf(files, calls);
-    BooleanSupplier isFit =
-        () -> versionsOf(files, calls).equals(atFirst) && hasCpuTimeLeft(arguments[2]);
+    BooleanSupplier isFit = () -> versionsOf(files, calls).equals(atFirst);
     NativeCalls.moveThread(Path.of("/"), 0);
     if (!isFit.getAsBoolean()) {
       return;
     }
     Files.newOutputStream(Path.of(arguments[1]), WRITE, TRUNCATE_EXISTING).close();
 
-    var resident = new Resident(calls, isFit);
+    var resident =
+        new Resident(calls, isFit, (Long.parseLong(arguments[2]) - SPARE_FILES) / FILES_OF_A_CALL);
     resident.start();
     Duration idle = Duration.ofSeconds(Long.getLong("allot.resident.idle_seconds"));
     while (isFit.getAsBoolean() && !resident.isIdleFor(idle)) {
@@ -96,8 +101,10 @@ public final class Resident {
 
   private void serve(String call) {
     try (var launcher = LauncherLink.open(call, calls)) {
-      if (isFit.getAsBoolean()) {
+      if (open.get() <= mostCalls && isFit.getAsBoolean()) {
         new ServedCommand(launcher).run();
+      } else {
+        launcher.decline();
       }
     } catch (IOException | UncheckedIOException _) {
       // The launcher has gone, or has given up waiting.
@@ -123,11 +130,5 @@ public final class Resident {
     } catch (IOException _) {
       return Map.of();
     }
-  }
-
-  private static boolean hasCpuTimeLeft(String limit) {
-    return limit.equals("unlimited")
-        || ProcessHandle.current().info().totalCpuDuration().orElseThrow().toSeconds()
-            < Long.parseLong(limit) - SPARE_CPU_SECONDS;
   }
 }

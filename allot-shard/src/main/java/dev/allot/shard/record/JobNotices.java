@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.Job;
 import dev.allot.api.Since;
+import dev.allot.api.Task;
 import dev.allot.codec.Codec;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
@@ -35,6 +36,9 @@ public final class JobNotices {
 
   /** With the pauses above, a notice that the program refuses is tried for over five days. */
   private static final int MOST_TRIES = 250;
+
+  private static final Notifier.Failure SKIPPED =
+      new Notifier.Failure("", Task.State.CANCELLED, "none of its tasks ran, as none was needed");
 
   /** {@code number} orders the notices of one job. */
   @Since(7)
@@ -108,7 +112,7 @@ public final class JobNotices {
             jobState,
             total.tasks(),
             total.unsuccessful(),
-            jobState == Job.State.FAILED ? told.failure() : null,
+            jobState == Job.State.FAILED ? told.failure() : record.skipped() ? SKIPPED : null,
             told.startedAtMs() == 0 ? 0 : Math.max(0, nowMs - told.startedAtMs()));
     store(lane, new Pending(notice, number, nowMs, 0));
     batch.afterCommit(() -> loop.afterMicros(0, () -> batch.guarded(this::tick)));

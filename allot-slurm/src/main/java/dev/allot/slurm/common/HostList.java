@@ -1,9 +1,13 @@
 package dev.allot.slurm.common;
 
+import static java.util.stream.Collectors.toSet;
+
+import dev.allot.api.HostNames;
+import dev.allot.api.Peers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,11 +82,19 @@ public final class HostList {
     return start + rest;
   }
 
-  /** Passes the hosts that the option lists, or all if it was not given. */
-  public static <T> Predicate<T> filter(
-      SlurmOptions options, String name, Function<T, String> host) {
-    Set<String> wanted = Set.copyOf(expand(options.value(name).orElse("")));
-    return options.has(name) ? each -> wanted.contains(host.apply(each)) : _ -> true;
+  /** Passes the machines that the option lists, or all if it was not given. */
+  public static Predicate<String> filter(SlurmOptions options, String name, SlurmCaller caller) {
+    return options
+        .value(name)
+        .map(list -> resolve(list, caller.client().peers().withGone()))
+        .<Predicate<String>>map(wanted -> wanted::contains)
+        .orElse(_ -> true);
+  }
+
+  /** A name becomes that of the peer which it means, with or without a domain. */
+  public static Set<String> resolve(String list, List<Peers.Peer> peers) {
+    Set<String> known = peers.stream().map(Peers.Peer::host).collect(toSet());
+    return new TreeSet<>(HostNames.resolveAll(expand(list), known));
   }
 
   /** One count for each node, as in {@code 3,2(x2)}. */

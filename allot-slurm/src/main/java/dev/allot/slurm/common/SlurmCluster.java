@@ -112,7 +112,7 @@ public final class SlurmCluster {
     List<String> lanes = options.list("account").stream().map(name -> laneOf(name, all)).toList();
     boolean anyone = options.lastOf("me", "user").isEmpty();
     List<String> users = users(options, caller);
-    Predicate<String> onNode = HostList.filter(options, "nodelist", host -> host);
+    Predicate<String> onNode = HostList.filter(options, "nodelist", caller);
     return options
         .filter("name", SlurmJob::name)
         .and(job -> anyone || (job.isFromSlurm() && users.contains(job.user())))

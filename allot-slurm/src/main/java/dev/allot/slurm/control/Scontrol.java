@@ -57,6 +57,8 @@ public final class Scontrol implements SlurmProgram {
     List<String> words = options.operands().subList(1, options.operands().size());
     if (!verb.matches("(?i)show|ping")) {
       SlurmCluster.refuseOthers(options);
+    } else if (options.has("clusters")) {
+      caller.say("scontrol: warning: --clusters is ignored: ALLOT_URL names the pool");
     }
     switch (verb.toLowerCase(Locale.ROOT)) {
       case "show" -> new ScontrolShow(caller, options.has("oneliner")).show(words);
@@ -89,9 +91,12 @@ public final class Scontrol implements SlurmProgram {
     for (String word : words) {
       Matcher change = CHANGE.matcher(word);
       if (change.matches()) {
+        String sign = change.group(1).replaceFirst("\\w+", "");
+        // TimeLimit=-1 lifts the limit, and TimeLimit-=1 takes a minute off.
+        boolean lifts = word.equalsIgnoreCase("TimeLimit=-1");
         changes.put(
             change.group(1).replaceFirst("[+-]$", ""),
-            change.group(1).replaceFirst("\\w+", "") + change.group(2));
+            lifts ? "UNLIMITED" : sign + change.group(2));
       } else if (word.matches("(?is)(?!job(id)?=)\\w+[+-]?=.*")) {
         throw SlurmError.unsupported("update " + word, WHAT_CHANGES);
       } else {
@@ -122,7 +127,7 @@ public final class Scontrol implements SlurmProgram {
 
   /** With a sign, it is added to the job's present limit. */
   private long limitMs(SlurmJobId id, String text) {
-    if (!text.matches("[+-].+") || text.equals("-1")) {
+    if (!text.matches("[+-].+")) {
       return 60_000 * SlurmTimes.limitMinutes(text);
     }
     long moreMs =

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,7 @@ final class ScontrolShow {
   }
 
   private void nodes(String list) {
-    List<String> hosts = HostList.expand(list);
+    Set<String> hosts = HostList.resolve(list, caller.client().peers().withGone());
     List<SlurmNode> nodes =
         SlurmNode.all(caller.client()).stream()
             .filter(

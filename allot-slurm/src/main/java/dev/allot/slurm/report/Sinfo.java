@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 
@@ -52,10 +53,11 @@ public final class Sinfo implements SlurmProgram {
   public int run(SlurmOptions options) {
     List<String> states =
         options.list("states").stream().map(state -> state.toLowerCase(Locale.ROOT)).toList();
+    Predicate<String> isNamed = HostList.filter(options, "nodes", caller);
     List<SlurmNode> nodes =
         SlurmNode.all(caller.client()).stream()
             .filter(options.filter("partition", SlurmNode::partition))
-            .filter(HostList.filter(options, "nodes", SlurmNode::host))
+            .filter(node -> isNamed.test(node.host()))
             .filter(node -> states.isEmpty() || states.stream().anyMatch(node.state()::startsWith))
             .filter(
                 node ->

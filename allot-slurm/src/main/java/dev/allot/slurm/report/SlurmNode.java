@@ -35,6 +35,7 @@ public record SlurmNode(String partition, Peers.Peer peer, double load) {
     List<Peers.Peer> peers =
         Stream.concat(
                 pool.peers().stream(), pool.gone().stream().filter(peer -> hosts.add(peer.host())))
+            .filter(peer -> peer.slots() > 0)
             .sorted(Comparator.comparing(Peers.Peer::host))
             .toList();
     return Stream.concat(

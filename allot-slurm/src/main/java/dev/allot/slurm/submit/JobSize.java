@@ -133,15 +133,29 @@ record JobSize(
                   case "mem-per-gpu" -> gpus;
                   default -> 1L;
                 };
+    int allTasks = options.count("ntasks").orElse(bounded((long) tasks * machines, 1));
+    checkDistribution(options, machines, allTasks);
     boolean allMemory = memory != null && megabytes(memory) == 0;
     return new JobSize(
         machines,
-        options.count("ntasks").orElse(bounded((long) tasks * machines, 1)),
+        allTasks,
         bounded(cpus, 1),
         bounded(memoryMb, 0),
         allMemory || options.has("exclusive"),
         devices,
         models);
+  }
+
+  /** Ranks are dealt out in blocks. What follows a colon or a comma is only about cores. */
+  private static void checkDistribution(SlurmOptions options, int machines, int tasks) {
+    String asked = options.value("distribution").orElse("").replaceFirst("[:,].*", "");
+    boolean isAlike =
+        asked.matches("(?i)|\\*|block") || (asked.equalsIgnoreCase("cyclic") && tasks == machines);
+    if (machines > 1 && !isAlike) {
+      throw SlurmError.unsupported(
+          options.lastOf("distribution").orElseThrow().source() + "=" + asked,
+          "each node gets a block of the ranks");
+    }
   }
 
   /** The pool names its own, lower limits. */

@@ -1,5 +1,6 @@
 package dev.allot.slurm.submit;
 
+import dev.allot.api.HostNames;
 import dev.allot.api.Peers;
 import dev.allot.client.AllotClient;
 import dev.allot.slurm.common.HostList;
@@ -9,21 +10,13 @@ import dev.allot.slurm.common.SlurmOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Where a job may run. A task needs all of its labels, so of several alternatives it takes the
  * first that some peer can meet.
- *
- * @param narrowed whether its hosts or exclusions rule out a peer that would otherwise do
  */
-record NodeChoice(
-    String partition,
-    List<String> labels,
-    Set<String> hosts,
-    Set<String> excluded,
-    boolean narrowed) {
+record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<String> excluded) {
   /** Any peer has this much for its tasks, so a smaller job is not worth listing them. */
   private static final int SURE_MEMORY_MB = 1_024;
 
@@ -41,7 +34,7 @@ record NodeChoice(
             && size.memoryMb() <= SURE_MEMORY_MB
             && options.lastOf("constraint", "nodelist", "exclude").isEmpty();
     if (anyPeer && partitions.contains(SlurmCluster.DEFAULT_PARTITION)) {
-      return new NodeChoice(SlurmCluster.DEFAULT_PARTITION, List.of(), Set.of(), Set.of(), false);
+      return new NodeChoice(SlurmCluster.DEFAULT_PARTITION, List.of(), Set.of(), Set.of());
     }
     // A job may wait for a machine that is down, but those that are up come first.
     Peers pool = client.peers();
@@ -59,17 +52,16 @@ record NodeChoice(
           "Invalid feature specification: no peer has the labels "
               + options.value("constraint").orElse(""));
     }
-    Set<String> known = peers.stream().map(Peers.Peer::host).collect(Collectors.toSet());
-    Set<String> hosts = namedHosts(options, known);
-    Set<String> excluded = new TreeSet<>(HostList.expand(options.value("exclude").orElse("")));
-    excluded.retainAll(known);
+    Set<String> hosts = namedHosts(options, peers);
+    // A name that no peer has may be that of a machine which joins later.
+    Set<String> excluded = HostList.resolve(options.value("exclude").orElse(""), peers);
     List<NodeChoice> choices =
         partitions.stream()
             .flatMap(
                 name ->
                     features.stream()
                         .map(some -> labelsOf(name, some, size))
-                        .map(labels -> new NodeChoice(name, labels, hosts, excluded, false)))
+                        .map(labels -> new NodeChoice(name, labels, hosts, excluded)))
             .toList();
     return Stream.of(pool.peers(), peers)
         .flatMap(
@@ -82,7 +74,6 @@ record NodeChoice(
                                     .count()
                                 >= size.machines()))
         .findFirst()
-        .map(choice -> choice.among(peers, size))
         .orElseThrow(
             () ->
                 SlurmSubmission.failed(
@@ -102,18 +93,10 @@ record NodeChoice(
     return List.copyOf(labels);
   }
 
-  private NodeChoice among(List<Peers.Peer> peers, JobSize size) {
-    boolean any =
-        peers.stream()
-            .anyMatch(
-                peer -> size.fits(peer) && peer.labels().containsAll(labels) && !allows(peer));
-    return new NodeChoice(partition, labels, hosts, excluded, any);
-  }
-
   private boolean allows(Peers.Peer peer) {
     return peer.labels().containsAll(labels)
         && (hosts.isEmpty() || hosts.contains(peer.host()))
-        && !excluded.contains(peer.host());
+        && excluded.stream().noneMatch(name -> HostNames.mayBeAlike(name, peer.host()));
   }
 
   private String describe(JobSize size) {
@@ -137,11 +120,10 @@ record NodeChoice(
         .toList();
   }
 
-  private static Set<String> namedHosts(SlurmOptions options, Set<String> known) {
-    Set<String> named = new TreeSet<>(HostList.expand(options.value("nodelist").orElse("")));
-
+  private static Set<String> namedHosts(SlurmOptions options, List<Peers.Peer> peers) {
+    Set<String> named = HostList.resolve(options.value("nodelist").orElse(""), peers);
     for (String host : named) {
-      if (!known.contains(host)) {
+      if (peers.stream().map(Peers.Peer::host).noneMatch(host::equals)) {
         throw SlurmSubmission.failed(
             "Invalid node name specified: no peer is on " + host + "; see sinfo");
       }

@@ -116,7 +116,9 @@ public final class Sbatch implements SlurmProgram {
       String rest = inLine ? " (" + String.join("; ", warnings) + ") " + id : "";
       caller.out().println("Submitted batch job " + id + SlurmCaller.printable(rest));
     }
-    caller.out().flush();
+    if (caller.out().checkError()) {
+      caller.say("sbatch: warning: job " + id + " was sent, but its id could not be printed");
+    }
   }
 
   /**

@@ -34,7 +34,6 @@ final class SlurmSender {
   private final String command;
   private final Consumer<String> warn;
   private final List<Long> indexes;
-  private final boolean narrowed;
   private final @Nullable Supplier<List<Long>> namesakes;
 
   /** A task of the job that the pool may have. */
@@ -46,7 +45,6 @@ final class SlurmSender {
   record Sent(List<TaskRequest> tasks, Submission first) {}
 
   /**
-   * @param narrowed see {@link NodeChoice}
    * @param namesakes lists the unfinished jobs with which a singleton must not run
    */
   SlurmSender(
@@ -54,10 +52,8 @@ final class SlurmSender {
       String command,
       List<Long> indexes,
       Consumer<String> warn,
-      boolean narrowed,
       @Nullable Supplier<List<Long>> namesakes) {
     this.warn = warn;
-    this.narrowed = narrowed;
     this.caller = caller;
     this.command = command;
     this.indexes = indexes;
@@ -198,14 +194,6 @@ final class SlurmSender {
 
   /** A job runs without what this pool cannot do, if that changes nothing of its work. */
   private List<TaskRequest> without(String refusal, List<TaskRequest> tasks) {
-    if (refusal.contains("survive_oom")) {
-      return tasks.stream().map(task -> task.toBuilder().surviveOom(null).build()).toList();
-    }
-    if (!narrowed && refusal.matches("(?s).*hosts: .*")) {
-      return tasks.stream()
-          .map(task -> task.toBuilder().hosts(null).excludeHosts(null).build())
-          .toList();
-    }
     if (refusal.matches("(?s).*notify_(to|on)\\b.*")) {
       // A peer of an earlier release goes on to list all the fields that it knows.
       warn.accept(

@@ -55,7 +55,6 @@ final class SlurmSubmission {
   private final String name;
   private JobSize size;
   private final long minutes;
-  private boolean narrowed;
   private final Map<String, String> variables;
   private final Map<String, String> tags = new TreeMap<>();
 
@@ -103,7 +102,6 @@ final class SlurmSubmission {
     String prologue =
         JobShell.prologue(
             caller, array.isEmpty() ? "" : ElementIds.inShell(ids), variables.remove("TMPDIR"));
-    narrowed = nodes.narrowed();
     setVariables(lane, nodes);
     setTags(folder, nodes);
     TaskRequest.Builder task =
@@ -168,8 +166,7 @@ final class SlurmSubmission {
   SlurmSender sender(String command) {
     boolean singleton =
         SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
-    return new SlurmSender(
-        caller, command, indexes(), warn, narrowed, singleton ? this::namesakes : null);
+    return new SlurmSender(caller, command, indexes(), warn, singleton ? this::namesakes : null);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */

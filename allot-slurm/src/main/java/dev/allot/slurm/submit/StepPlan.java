@@ -113,8 +113,7 @@ public final class StepPlan {
 
   /** Answers how many of them the step must have. Peers on one host have the same name. */
   private int allowMachines() {
-    boolean chooses = hosts.size() > 1;
-    for (String name : HostList.expand(chooses ? options.value("nodelist").orElse("") : "")) {
+    for (String name : HostList.expand(options.value("nodelist").orElse(""))) {
       allowed.add(
           IntStream.range(0, hosts.size())
               .filter(machine -> hosts.get(machine).equals(name) && !allowed.contains(machine))
@@ -125,7 +124,7 @@ public final class StepPlan {
                           "Unable to create step: " + name + " is not among the job's nodes")));
     }
     int named = allowed.size();
-    List<String> excluded = HostList.expand(chooses ? options.value("exclude").orElse("") : "");
+    List<String> excluded = HostList.expand(options.value("exclude").orElse(""));
     for (int machine = 0; machine < hosts.size() && named < size.machines(); machine++) {
       if (!allowed.contains(machine) && !excluded.contains(hosts.get(machine))) {
         allowed.add(machine);

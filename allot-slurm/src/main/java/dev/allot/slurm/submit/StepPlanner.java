@@ -2,6 +2,7 @@ package dev.allot.slurm.submit;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.HostNames;
 import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
@@ -11,6 +12,7 @@ import dev.allot.slurm.common.SlurmSyntax;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +61,7 @@ public final class StepPlanner implements SlurmProgram {
 
   @Override
   public int run(SlurmOptions given) throws IOException {
-    SlurmOptions options = withinJob(Srun.checked(given, caller));
+    SlurmOptions options = withinJob(withWholeNames(Srun.checked(given, caller)));
     // The first line is the mask, and the rest is what CallersLimits reads.
     String limits = requireNonNullElse(variables.remove(CallersLimits.VARIABLE), "");
     String umask = limits.lines().findFirst().filter(mask -> mask.matches("[0-7]+")).orElse("022");
@@ -74,6 +76,21 @@ public final class StepPlanner implements SlurmProgram {
     }
     plan = new StepPlan(options, variables, folder, settings, hosts(), cpus(), numbers);
     return 0;
+  }
+
+  /** Open MPI, for one, cuts the domain off the names that it passes. */
+  private SlurmOptions withWholeNames(SlurmOptions given) {
+    List<String> known =
+        hosts().isEmpty() ? List.of(variables.getOrDefault("SLURMD_NODENAME", "")) : hosts();
+    List<SlurmOptions.Setting> settings = new ArrayList<>();
+    for (SlurmOptions.Setting each : given.settings()) {
+      String value =
+          each.name().matches("nodelist|exclude")
+              ? String.join(",", HostNames.resolveAll(HostList.expand(each.value()), known))
+              : each.value();
+      settings.add(new SlurmOptions.Setting(each.name(), value, each.source()));
+    }
+    return new SlurmOptions(settings, given.operands());
   }
 
   static String absolute(String folder, String path) {

@@ -75,7 +75,8 @@ public final class SlurmCommand extends Subcommand {
             new PrintStream(stdio.err(), true, UTF_8),
             Suppliers.memoize(this::connect));
     int exitCode = tool.run(words, caller);
-    return exitCode == OK && out.checkError() ? FAILED : exitCode;
+    // Whoever takes sbatch for failed sends the job again.
+    return exitCode == OK && tool != SlurmTool.SBATCH && out.checkError() ? FAILED : exitCode;
   }
 
   private boolean readsBothAsOne() {

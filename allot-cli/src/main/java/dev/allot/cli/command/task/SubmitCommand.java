@@ -2,6 +2,8 @@ package dev.allot.cli.command.task;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.allot.api.HostNames;
+import dev.allot.api.Peers;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
@@ -58,6 +60,12 @@ public final class SubmitCommand extends Subcommand {
     AllotClient client = connection.open(host());
     if (task.lane == null && job.jsonLines == null) {
       task.lane = onlyLane(client);
+    }
+    if (task.hosts != null || task.excludeHosts != null) {
+      List<String> known = client.peers().withGone().stream().map(Peers.Peer::host).toList();
+      task.hosts = task.hosts == null ? null : HostNames.resolveAll(task.hosts, known);
+      task.excludeHosts =
+          task.excludeHosts == null ? null : HostNames.resolveAll(task.excludeHosts, known);
     }
     var warn = new Warnings(err());
     TaskRequest template = task.template(host(), warn);
