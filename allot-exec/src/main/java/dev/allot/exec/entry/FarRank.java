@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import dev.allot.api.ExecRequest;
 import dev.allot.env.Crew;
@@ -31,9 +32,12 @@ public record FarRank(
   private static final String VISIBLE = "CUDA_VISIBLE_DEVICES";
   private static final String OF_A_MACHINE = "ALLOT_(SLOTS|DEVICES_.*|SLURM_SRUN)|SLURM_JOB_GPUS";
 
-  /** Starts it in that member's cell. The listener hears of a failure as its end. */
+  /**
+   * Starts it in that member's cell. The listener hears of a failure as its end. The clock is the
+   * task's own.
+   */
   public interface Starter {
-    RankControl start(Crew.Mate mate, FarRank rank, EnteredCommand.Listener listener);
+    RankControl start(Crew.Mate mate, FarRank rank, EnteredCommand.Listener listener, Ticker clock);
   }
 
   /** No text has a NUL, as it has been an argument or a variable. */

@@ -660,6 +660,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
                   command.variables(),
                   spawn::setRelays,
                   kept,
+                  clock.unslowed(),
                   launcher.background());
       jobSteps = steps;
       try (steps) {

@@ -1,5 +1,6 @@
 package dev.allot.exec.step;
 
+import com.google.common.base.Ticker;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Crew;
 import dev.allot.exec.entry.EnteredCommand;
@@ -22,12 +23,12 @@ public final class FarRanks {
     this.starter = starter;
   }
 
-  RankControl start(int machine, FarRank rank, EnteredCommand.Listener listener)
+  RankControl start(int machine, FarRank rank, EnteredCommand.Listener listener, Ticker clock)
       throws IOException {
     if (crew == null || starter == null || machine >= crew.mates().size()) {
       throw new IOException("the job has no machine " + machine);
     }
-    RankControl started = starter.start(crew.mates().get(machine), rank, listener);
+    RankControl started = starter.start(crew.mates().get(machine), rank, listener, clock);
     variableNames.put(started, rank.variables().keySet());
     return started;
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import dev.allot.api.ApiException;
 import dev.allot.api.Step;
 import dev.allot.env.Crew;
@@ -61,6 +62,7 @@ public final class JobSteps implements AutoCloseable {
   private final Consumer<List<Long>> onRelays;
   private final Executor threads;
   private final KeptRun kept;
+  private final Ticker clock;
   private final StepTurns turns;
   private final AtomicInteger numbers = new AtomicInteger();
   private final Semaphore calls = new Semaphore(MOST_CALLS);
@@ -83,8 +85,10 @@ public final class JobSteps implements AutoCloseable {
       Map<String, String> variables,
       Consumer<List<Long>> onRelays,
       KeptRun kept,
+      Ticker clock,
       Executor threads) {
     this.kept = kept;
+    this.clock = clock;
     this.cell = cell;
     this.entrance = entrance;
     this.farRanks = farRanks;
@@ -305,7 +309,7 @@ public final class JobSteps implements AutoCloseable {
       try {
         plan = planAgain();
         String gpus = ofJob.getOrDefault("CUDA_VISIBLE_DEVICES", "");
-        step = new RunningStep(plan, srun, cell, gpus, farRanks);
+        step = new RunningStep(plan, srun, cell, gpus, farRanks, clock);
         code = runAndNote(plan, step, turn);
       } finally {
         turns.giveBack(turn);

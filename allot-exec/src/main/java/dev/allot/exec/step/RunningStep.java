@@ -1,5 +1,6 @@
 package dev.allot.exec.step;
 
+import com.google.common.base.Ticker;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Output;
 import dev.allot.exec.cell.Cell;
@@ -39,6 +40,10 @@ final class RunningStep {
   private static final long LEFTOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long LONG_WAIT_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** The clock may stand just before a deadline. */
+  private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int MOST_UNREAD_BYTES = 256 << 10;
   private static final int RUNNING = -1;
 
@@ -48,6 +53,7 @@ final class RunningStep {
   private final String folder;
   private final String gpus;
   private final FarRanks farRanks;
+  private final Ticker clock;
   private final StepOutput output = new StepOutput();
   private final List<Rank> ranks = new ArrayList<>();
   private final Map<SrunProcess.FileId, Integer> targets = new HashMap<>();
@@ -59,8 +65,13 @@ final class RunningStep {
   private @Nullable Long timeUpAtNanos;
   private boolean killed;
 
-  /** {@code gpus} are those that the job sees on this machine. */
-  RunningStep(StepPlan plan, SrunProcess srun, Cell cell, String gpus, FarRanks farRanks) {
+  /**
+   * @param gpus those that the job sees on this machine
+   * @param clock stands while the job is frozen, and leaves out the time that slowing costs it
+   */
+  RunningStep(
+      StepPlan plan, SrunProcess srun, Cell cell, String gpus, FarRanks farRanks, Ticker clock) {
+    this.clock = clock;
     this.plan = plan;
     this.srun = srun;
     this.gpus = gpus;
@@ -100,7 +111,8 @@ final class RunningStep {
                 farRanks.start(
                     each.machine(),
                     new FarRank(each.command(), each.variables(), to[0] == to[1], folder, gpus),
-                    rank);
+                    rank,
+                    clock);
             if (!copiesInput) {
               rank.command.write(new byte[0]);
             }
@@ -170,7 +182,7 @@ final class RunningStep {
 
   private void follow(Descriptor alarm, Descriptor copier) throws IOException {
     if (plan.seconds() > 0) {
-      timeUpAtNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(plan.seconds());
+      timeUpAtNanos = clock.read() + TimeUnit.SECONDS.toNanos(plan.seconds());
     }
     while (true) {
       boolean allEnded = ranks.stream().allMatch(rank -> rank.ended.getCount() == 0);
@@ -221,13 +233,13 @@ final class RunningStep {
     }
     if (ranks.stream().allMatch(each -> each.noted)) {
       timeUpAtNanos = null;
-      killAtNanos = killAtNanos != null ? killAtNanos : System.nanoTime() + LEFTOVER_NANOS;
+      killAtNanos = killAtNanos != null ? killAtNanos : clock.read() + LEFTOVER_NANOS;
     }
   }
 
   /** Returns how long to wait. */
   private long keepTime() {
-    long now = System.nanoTime();
+    long now = clock.read();
     if (timeUpAtNanos != null && now - timeUpAtNanos >= 0) {
       output.say("srun: error: *** STEP " + plan.id() + " CANCELLED DUE TO TIME LIMIT ***");
       stop();
@@ -240,13 +252,13 @@ final class RunningStep {
       ranks.forEach(rank -> rank.command.kill());
     }
     Long next = killAtNanos == null ? timeUpAtNanos : killed ? null : killAtNanos;
-    return next == null ? LONG_WAIT_NANOS : Math.max(0, next - now);
+    return next == null ? LONG_WAIT_NANOS : Math.max(SHORT_WAIT_NANOS, next - now);
   }
 
   private void stop() {
     timeUpAtNanos = null;
     if (killAtNanos == null) {
-      killAtNanos = System.nanoTime() + KILL_WAIT_NANOS;
+      killAtNanos = clock.read() + KILL_WAIT_NANOS;
       ranks.forEach(rank -> rank.command.signal(Linux.SIGTERM));
     }
   }

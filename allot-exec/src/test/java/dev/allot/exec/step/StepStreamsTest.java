@@ -83,6 +83,20 @@ class StepStreamsTest extends RunnerCase {
     assertWhole(start("srun -n2 sh -c '" + rank + "' <whole").exit().join());
   }
 
+  @Tag("sweep")
+  @Test
+  void aFreezeDoesNotUseUpTheTimeOfAFilterThatARankLeaves() throws InterruptedException {
+    String filter = "{ sleep 0.2; : >left; until [ -e go ]; do sleep 0.01; done; cat whole; } &";
+    TestRunner.Started job = start("srun -n1 sh -c '" + filter + "' >got");
+    TestRunner.await(() -> work.resolve("left").toFile().exists());
+    job.run().freeze();
+    Thread.sleep(3000);
+    job.run().thaw();
+    assertThat(work.resolve("go").toFile().mkdir()).isTrue();
+
+    assertWhole(job.exit().join());
+  }
+
   @Test
   void anInputThatCannotBeReadIsNotTakenForAnEmptyOne() {
     Runner.Exit exit = start("srun -n2 sh -c 'cat; : >ended' <.").exit().join();
@@ -115,7 +129,7 @@ class StepStreamsTest extends RunnerCase {
   @Test
   void aFarRankWhoseLinkBreaksAfterItsExitFailsItsStep() {
     peer.runner.startFarRanksBy(
-        (_, _, listener) -> {
+        (_, _, listener, _) -> {
           listener.exited(0);
           listener.ended(ExecRequest.FAILED_CODE, "lost the connection");
           return new EndedRank();

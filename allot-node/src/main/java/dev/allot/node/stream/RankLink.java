@@ -3,6 +3,7 @@ package dev.allot.node.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import dev.allot.api.ExecFrame;
 import dev.allot.api.ExecFrame.Kind;
 import dev.allot.api.ExecRequest;
@@ -48,7 +49,8 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
   private final Crew.Mate mate;
   private final EnteredCommand.Listener listener;
   private final Function<Address, CompletableFuture<Channel>> dialer;
-  private final long dialsUntilNanos = System.nanoTime() + DIALS_FOR.toNanos();
+  private final Ticker clock;
+  private final long dialsUntilNanos;
   private final List<ExecFrame> unsent = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean over;
@@ -59,16 +61,18 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
   private RankLink(
       Crew.Mate mate,
       EnteredCommand.Listener listener,
+      Ticker clock,
       Function<Address, CompletableFuture<Channel>> dialer) {
     this.mate = mate;
     this.listener = listener;
     this.dialer = dialer;
+    this.clock = clock;
+    dialsUntilNanos = clock.read() + DIALS_FOR.toNanos();
   }
 
   public static FarRank.Starter over(Function<Address, CompletableFuture<Channel>> dialer) {
-    return (mate, rank, listener) -> {
-      var link = new RankLink(mate, listener, dialer);
-
+    return (mate, rank, listener, clock) -> {
+      var link = new RankLink(mate, listener, clock, dialer);
       link.sendInPieces(Kind.RANK, rank.encode());
       link.send(ExecFrame.of(Kind.START));
       link.dial();
@@ -85,7 +89,7 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
                 (secured, failure) -> {
                   if (secured != null) {
                     secured.eventLoop().execute(() -> attach(secured));
-                  } else if (!isGone() && System.nanoTime() - dialsUntilNanos < 0) {
+                  } else if (!isGone() && clock.read() - dialsUntilNanos < 0) {
                     CompletableFuture.delayedExecutor(REDIAL_MS, TimeUnit.MILLISECONDS)
                         .execute(this::dial);
                   } else {
