@@ -99,6 +99,10 @@ public final class Command {
     environment.put("PWD", folder);
     // It sorts as no locale does, on every peer, and lets programs read names that are not ASCII.
     environment.put("LANG", "C.UTF-8");
+    // Tasks share all cores, so Open MPI 4 and 5 would bind the ranks of all to the same first
+    // ones.
+    environment.put("OMPI_MCA_rtc", "^hwloc");
+    environment.put("PRTE_MCA_rtc", "^hwloc");
     environment.putAll(image == null ? user.variables() : image.variables());
     environment.putAll(requireNonNullElse(process.env(), Map.<String, String>of()));
     environment.putAll(launch.deviceVariables());

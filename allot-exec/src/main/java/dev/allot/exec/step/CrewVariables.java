@@ -44,6 +44,14 @@ final class CrewVariables {
     own.put(StepPlanner.SLOTS_VARIABLE, Joiner.on(',').join(slots));
     own.put("SLURMD_NODENAME", crew.self().host());
     own.put("SLURM_LAUNCH_NODE_IPADDR", crew.self().address().host());
+    if (!launch.deviceVariables().isEmpty()) {
+      // MPICH's mpirun would give each rank this machine's names of devices. With these, it leaves
+      // all variables to srun, which gives each machine its own.
+      own.put("HYDRA_ENV", "none");
+      own.put(
+          "HYDRA_LAUNCHER_EXTRA_ARGS",
+          ("--export=ALL " + given.getOrDefault("HYDRA_LAUNCHER_EXTRA_ARGS", "")).strip());
+    }
     boolean isJob = StepPlan.isJob(given);
     String cpus = isJob ? given.get("SLURM_CPUS_ON_NODE") : null;
     own.put(

@@ -200,6 +200,8 @@ public class CommandTest extends RunnerCase {
         .contains(
             "MINE=it's $HOME",
             "odd.name=é",
+            "OMPI_MCA_rtc=^hwloc",
+            "PRTE_MCA_rtc=^hwloc",
             "ALLOT_LANE=a",
             "ALLOT_ATTEMPT=2",
             "ALLOT_FENCE=2",
@@ -209,7 +211,7 @@ public class CommandTest extends RunnerCase {
         .allMatch(
             line ->
                 line.matches(
-                    "(ALLOT_\\w+|MINE|odd.name|PATH|HOME|TMPDIR|USER|LOGNAME|PWD|LANG)=.*"));
+                    "(ALLOT_\\w+|\\w+_MCA_rtc|MINE|odd.name|PATH|HOME|TMPDIR|USER|LOGNAME|PWD|LANG)=.*"));
     assertThat(peer.sh("echo ${MINE-unset}").output()).isEqualTo("unset\n");
   }
 
