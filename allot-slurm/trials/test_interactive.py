@@ -45,6 +45,22 @@ class Interactive(SlurmTestCase):
         )
         self.assertEqual(done.returncode, 3)
 
+    def test_salloc_leaves_signals_to_its_command(self) -> None:
+        script = """trap 'srun echo still held; exit 5' TERM
+            kill -INT $PPID; sleep 1; kill -TERM $PPID
+            for _ in $(seq 600); do sleep 0.1; done"""
+        (self.work / "script").write_text(script)
+        done = self.bash("salloc bash script")
+        self.assertEqual((done.returncode, done.stdout), (5, "still held\n"))
+
+    def test_srun_outside_a_job_passes_a_warning_on(self) -> None:
+        printed = self.ok(
+            """srun -inone bash -c 'trap "echo warned; exit" USR1; : >begun
+                for _ in $(seq 600); do sleep 0.1; done' &
+            until [[ -e begun ]]; do sleep 0.1; done; sleep 1; kill -USR1 $!; wait $!"""
+        )
+        self.assertIn("warned\n", printed)
+
     def test_the_audit_log_has_a_steps_own_words(self) -> None:
         printed = self.ok(f"srun --jobid={self.running()} env MARK=audited env")
         self.assertNotIn("ALLOT_SLURM_ENTRY", printed)

@@ -9,11 +9,11 @@ import java.util.Map;
  * Handles signals until it is closed. The JDK's one way to do so is {@code sun.misc.Signal}, and
  * naming that in code gives a warning that cannot be turned off.
  */
-final class SignalTraps implements AutoCloseable {
+public final class SignalTraps implements AutoCloseable {
   private final Map<String, Object> earlier = new HashMap<>();
 
   /** The action runs on a new thread each time. A signal that the caller ignores stays ignored. */
-  void trap(String name, Runnable action) {
+  public void trap(String name, Runnable action) {
     try {
       Class<?>[] handler = {Class.forName("sun.misc.SignalHandler")};
       Object trap =

@@ -6,6 +6,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.client.AllotClient;
 import dev.allot.client.RemoteCommand;
+import dev.allot.client.terminal.SignalTraps;
 import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
@@ -65,8 +66,13 @@ public final class Salloc implements SlurmProgram {
         .value("chdir")
         .ifPresent(folder -> process.directory(caller.folder().resolve(folder).toFile()));
     setVariables(process.environment(), held);
-    try {
-      code.complete(process.start().onExit().join().exitValue());
+    // The terminal sends Ctrl-C to the command too, and the job lasts for as long as that does.
+    var started = new CompletableFuture<Process>();
+    try (var traps = new SignalTraps()) {
+      List.of("INT", "USR1").forEach(name -> traps.trap(name, () -> {}));
+      traps.trap("TERM", () -> started.join().destroy());
+      started.complete(process.start());
+      code.complete(started.join().onExit().join().exitValue());
     } catch (IOException e) {
       throw new SlurmError("Unable to exec command \"" + command.getFirst() + "\"");
     }

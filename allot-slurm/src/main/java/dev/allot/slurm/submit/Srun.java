@@ -3,11 +3,15 @@ package dev.allot.slurm.submit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.allot.api.ApiException;
 import dev.allot.api.Result;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.client.OutputSink;
 import dev.allot.client.terminal.LocalTerminal;
+import dev.allot.client.terminal.SignalTraps;
 import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
 import dev.allot.slurm.common.SlurmProgram;
@@ -159,10 +163,20 @@ public final class Srun implements SlurmProgram {
     SlurmSender sender = job.sender("srun");
     SlurmSender.Sent sent =
         sender.send(() -> List.of(tasks.get().getFirst().toBuilder().followed(true).build()));
-    try {
-      return sender.cancellingIfStopped(() -> follow(requireNonNull(sent.first().id())));
+    String id = requireNonNull(sent.first().id());
+    try (var traps = new SignalTraps()) {
+      traps.trap("USR1", () -> passOn(id, "USR1"));
+      return sender.cancellingIfStopped(() -> follow(id));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
+    }
+  }
+
+  private void passOn(String id, String signal) {
+    try {
+      var _ = caller.client().signal(id, new TaskSignal(signal, SlurmCluster.STEPS));
+    } catch (ApiException e) {
+      caller.say("srun: error: cannot pass on SIG" + signal + ": " + e.error().message());
     }
   }
 
