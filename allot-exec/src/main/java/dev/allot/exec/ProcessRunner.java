@@ -45,6 +45,7 @@ import dev.allot.exec.run.Launcher;
 import dev.allot.exec.run.MachineEnd;
 import dev.allot.exec.run.RightOfWay;
 import dev.allot.exec.run.Sleepers;
+import dev.allot.exec.run.StuckRuns;
 import dev.allot.log.Log;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
@@ -103,6 +104,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final RightOfWay rightOfWay = new RightOfWay(runs, this::answer);
   private final MachineEnd machineEnd = new MachineEnd();
+  private final StuckRuns stuckRuns = new StuckRuns();
   private final AtomicLong vacatedMb = new AtomicLong();
   private final AtomicLong rehearsals = new AtomicLong();
   private final AtomicBoolean everUsed = new AtomicBoolean();
@@ -628,9 +630,16 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public long lostMemoryMb() {
     Launcher ready = launcher;
-    return ready == null
-        ? 0
-        : Math.max(0, ready.cellMaker().leftovers().totalMb() + vacatedMb.get() - spareMb);
+    long lostMb = vacatedMb.get() + (ready == null ? 0 : ready.cellMaker().leftovers().totalMb());
+    for (Stuck run : stuck()) {
+      lostMb += run.memoryMb();
+    }
+    return Math.max(0, lostMb - spareMb);
+  }
+
+  @Override
+  public List<Stuck> stuck() {
+    return stuckRuns.all();
   }
 
   @Override
@@ -708,6 +717,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               new ScratchWatch(cellMaker.cellsFolder(), config.limits().scratchMb(), timer),
               new Sleepers(timer),
               machineEnd,
+              stuckRuns,
               background);
       keepsRuns = cellMaker.vigil() != null;
       if (mayKeepRuns && lacksNamespaces) {
@@ -721,7 +731,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   /** Returns whether the next command gets another launcher. */
   private synchronized boolean dropIfBroken(Launcher used) {
     if (used.equals(launcher) && used.cellMaker().isBroken()) {
-      log.say("the launcher's process or folder is gone; it starts again");
+      log.say("the launcher's process, folder or cgroup is gone; it starts again");
       launcher = null;
       used.close();
     }
@@ -729,6 +739,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   }
 
   private void review() {
+    stuckRuns.review();
     Launcher ready = launcher;
     if (ready != null) {
       ready.cells().expire();

@@ -5,6 +5,7 @@ import static dev.allot.exec.TestRunner.assertKilled;
 import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.shell;
 import static dev.allot.exec.TestRunner.sleepers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,6 +13,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.limit.Janitor;
 import dev.allot.exec.linux.Libc;
 import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
@@ -24,8 +26,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public class LifetimeTest extends RunnerCase {
   private final String seconds = TestRunner.uniqueSeconds();
@@ -262,6 +267,25 @@ public class LifetimeTest extends RunnerCase {
 
     assertThat(task.exit().join().code()).isNotZero();
     await(() -> sleepers(seconds).isEmpty());
+    assertEnded(peer.sh("printf next"), 0, "next");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdlePeerMakesItsCgroupsAgainIfACleanerRemovesThem(boolean rootToo) throws Exception {
+    assumeCgroup("pids");
+    TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
+    await(() -> sleepers(seconds).size() == 1);
+    Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
+    Path group =
+        Cgroup.of("pids", Files.readAllLines(memberships), Path.of("/sys/fs/cgroup")).folder();
+    sleepers(seconds).getFirst().destroy();
+    task.exit().join();
+    Path root = requireNonNull(group.getParent());
+    assertThat(root.getFileName().toString()).startsWith("allot-");
+
+    await(() -> Janitor.removeGroups(List.of(rootToo ? root : group)));
+
     assertEnded(peer.sh("printf next"), 0, "next");
   }
 

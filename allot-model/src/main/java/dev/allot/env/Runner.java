@@ -75,6 +75,14 @@ public interface Runner {
     return 0;
   }
 
+  /** An ended run with a process that cannot be killed, and what that still holds. */
+  record Stuck(String taskId, Map<String, List<String>> devices, long memoryMb) {}
+
+  /** Their memory is part of {@link #lostMemoryMb}. */
+  default List<Stuck> stuck() {
+    return List.of();
+  }
+
   /** Whether {@link Run#setSpeed} has any effect on this peer. It never changes. */
   boolean canSlow();
 

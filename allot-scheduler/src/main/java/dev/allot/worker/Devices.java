@@ -9,14 +9,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A peer's devices, each of which is with one task at a time. */
 final class Devices {
   private final Map<String, List<String>> free = new TreeMap<>();
   private final Map<Tenant, Map<String, List<String>>> held = new HashMap<>();
   private final BooleanSupplier gpusWork;
+  private final Supplier<List<Runner.Stuck>> stuck;
 
-  Devices(Map<String, List<String>> namesByKind, BooleanSupplier gpusWork) {
+  Devices(
+      Map<String, List<String>> namesByKind,
+      BooleanSupplier gpusWork,
+      Supplier<List<Runner.Stuck>> stuck) {
+    this.stuck = stuck;
     this.gpusWork = gpusWork;
     namesByKind.forEach((kind, names) -> free.put(kind, new ArrayList<>(names)));
   }
@@ -27,7 +33,8 @@ final class Devices {
       return Map.of();
     }
     Map<String, Integer> counts = new TreeMap<>();
-    free.forEach((kind, names) -> counts.put(kind, names.size() - kept.getOrDefault(kind, 0)));
+    free.keySet()
+        .forEach(kind -> counts.put(kind, usable(kind).size() - kept.getOrDefault(kind, 0)));
     if (!gpusWork.getAsBoolean()) {
       counts.replace(Runner.Launch.GPU, 0);
     }
@@ -44,10 +51,17 @@ final class Devices {
     task.devices()
         .forEach(
             (kind, count) -> {
-              List<String> first = requireNonNull(free.get(kind)).subList(0, count);
-              held.computeIfAbsent(task, _ -> new TreeMap<>()).put(kind, List.copyOf(first));
-              first.clear();
+              List<String> first = List.copyOf(usable(kind).subList(0, count));
+              held.computeIfAbsent(task, _ -> new TreeMap<>()).put(kind, first);
+              requireNonNull(free.get(kind)).removeAll(first);
             });
+  }
+
+  /** Those that no task has, and no process of an ended one. */
+  private List<String> usable(String kind) {
+    List<String> names = new ArrayList<>(requireNonNull(free.get(kind)));
+    stuck.get().forEach(run -> names.removeAll(run.devices().getOrDefault(kind, List.of())));
+    return names;
   }
 
   /** For a task that has its devices already. It keeps any that this process does not give out. */

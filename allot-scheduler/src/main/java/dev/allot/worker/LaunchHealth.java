@@ -61,6 +61,10 @@ final class LaunchHealth {
     if (setAsideForMs > 0) {
       return "cannot start commands: " + reason;
     }
+    if (!runner.stuck().isEmpty()) {
+      return "cannot kill a process of task %s, which may wait for a file server, so its devices and memory stay taken"
+          .formatted(runner.stuck().getFirst().taskId());
+    }
     if (sickness.trouble() != null) {
       return sickness.trouble();
     }

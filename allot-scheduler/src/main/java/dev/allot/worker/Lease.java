@@ -44,7 +44,9 @@ final class Lease {
     return endsAtMicros;
   }
 
-  /** If it has lapsed, every run must have been paused, as its clock forgets the lapse. */
+  /**
+   * If it has lapsed, every run must have been paused or told so, as its clock forgets the lapse.
+   */
   void renew() {
     long nowMicros;
     // A stall on the way to the runner would lengthen the lease.

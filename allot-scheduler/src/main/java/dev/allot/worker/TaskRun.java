@@ -330,6 +330,15 @@ final class TaskRun {
     setTimer();
   }
 
+  /** Call it just before a lease that has lapsed is renewed. Its clock has stood since. */
+  void endLapse() {
+    if (!ended) {
+      clock.change(loop.nowMicros(), speed, paused);
+      save();
+      setTimer();
+    }
+  }
+
   /** Takes 0 for none. A run that was told to end still ends. */
   void setTimeLimit(long ms) {
     if (ended || stop != null) {

@@ -94,7 +94,7 @@ public final class Worker {
     lease = new Lease(context.loop(), runner, inTouchForMs);
     this.accounts = accounts;
     slots = config.slots();
-    devices = new Devices(config.devices(), () -> runner.gpuFault() == null);
+    devices = new Devices(config.devices(), () -> runner.gpuFault() == null, runner::stuck);
     LongSupplier memoryMb = () -> runner.memoryMb() - runner.lostMemoryMb();
     room = new PeerRoom(context.loop(), slots, memoryMb, devices);
     links = new ShardLinks(context.loop(), router, this::offerWithReport);
@@ -396,15 +396,20 @@ public final class Worker {
             });
   }
 
-  /** Catches up with the view, the clock and the tasks' memory. */
   /** A review finds that no task may run. Its peer may be in touch only if the lease had lapsed. */
   public record Frozen(boolean leaseLapsed) {}
 
+  /** Catches up with the view, the clock and the tasks' memory. */
   private void review() {
-    // After a lapse, tasks are paused for one review even if the peer is in touch again.
     boolean lapsed = lease.lapsed();
-    boolean lostTouch = frozen ? !lease.inTouch() : !lease.holds();
+    boolean lostTouch = !lease.inTouch();
     if (!lostTouch) {
+      if (lapsed) {
+        offers.delay.doubt();
+        links.executions().stream()
+            .filter(Execution::started)
+            .forEach(each -> each.run().endLapse());
+      }
       lease.renew();
     }
     if (lostTouch != frozen) {

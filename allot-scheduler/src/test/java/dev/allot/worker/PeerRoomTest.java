@@ -487,6 +487,6 @@ class PeerRoomTest {
   }
 
   private static Devices devices() {
-    return new Devices(Map.of("gpu", List.of("0", "1")), () -> true);
+    return new Devices(Map.of("gpu", List.of("0", "1")), () -> true, List::of);
   }
 }

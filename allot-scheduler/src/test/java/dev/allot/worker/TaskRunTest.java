@@ -163,6 +163,21 @@ class TaskRunTest {
   }
 
   @Test
+  void aRunGoesOnAfterALapseWithoutBeingSuspended() {
+    leaseEndMicros = 2_000_000;
+    TaskRun run = start(COMMAND.toBuilder().timeLimitMs(4_000L).build(), 1);
+    loop.stallMs(12_000);
+    run.endLapse();
+    leaseEndMicros = Long.MAX_VALUE;
+    loop.runForMs(1_000);
+    exit(false, 0, 0);
+
+    assertThat(calls).doesNotContain("freeze");
+    assertThat(outcome().exitCode()).isZero();
+    assertThat(outcome().meteredMs()).isEqualTo(3_000);
+  }
+
+  @Test
   void aRunThatEndedWithinItsGraceGoesOnStoringItsFiles() {
     TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).build(), 1);
     run.stop(Outcome.Cause.TIME_LIMIT, "", Long.MAX_VALUE);

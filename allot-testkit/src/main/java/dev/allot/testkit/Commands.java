@@ -3,6 +3,7 @@ package dev.allot.testkit;
 import dev.allot.env.Address;
 import dev.allot.env.Runner;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
@@ -48,6 +49,9 @@ public final class Commands {
 
   /** Why tasks cannot use its GPUs, if they cannot. */
   public @Nullable String gpuFault;
+
+  /** Ended runs with a process that cannot die. */
+  public List<Runner.Stuck> stuck = List.of();
 
   /** Whether runs can outlive the machine's process, though not a loss of its power. */
   public boolean keepsRuns;

@@ -389,6 +389,11 @@ final class SimulatedRunner implements Runner {
   }
 
   @Override
+  public List<Stuck> stuck() {
+    return commands.stuck;
+  }
+
+  @Override
   public boolean canSlow() {
     return commands.slowable;
   }

@@ -54,6 +54,7 @@ public final class Cell {
   private final boolean mayHoldServer;
   private boolean filtersGpus;
   private @Nullable ForkServer server;
+  private volatile boolean stuck;
 
   /** What a later process needs to find it again. */
   @Since(7)
@@ -273,6 +274,12 @@ public final class Cell {
     return confinement;
   }
 
+  /** Whether a process has outlasted {@link #destroy}, and is still there. */
+  public boolean lingers() {
+    stuck = stuck && (processes.first().isAlive() || !groups.remove());
+    return stuck;
+  }
+
   /** Returns when no process of the cell can run. */
   void destroy() throws IOException {
     ProcessHandle handle = processes.first();
@@ -288,12 +295,13 @@ public final class Cell {
     if (deadMansSwitch != null) {
       deadMansSwitch.close();
     }
-    Janitor.killAll(
-        () ->
-            handle.isAlive()
-                ? Stream.concat(Stream.of(handle.pid()), zygote.strays().stream()).toList()
-                : zygote.strays(),
-        groups::remove);
+    stuck =
+        !Janitor.killAll(
+            () ->
+                handle.isAlive()
+                    ? Stream.concat(Stream.of(handle.pid()), zygote.strays().stream()).toList()
+                    : zygote.strays(),
+            groups::remove);
     confinement.close();
     Folders.wipe(files.onHost());
   }

@@ -337,7 +337,7 @@ public final class CellMaker implements AutoCloseable {
 
   /** Someone killed the zygote or deleted the cells' folder, and the sandbox must be replaced. */
   public boolean isBroken() {
-    return zygote.hasEnded() || Files.notExists(cells);
+    return zygote.hasEnded() || Files.notExists(cells) || !groups.exist();
   }
 
   FilePlan currentPlan(FilePlan.Viewer viewer) throws IOException {

@@ -278,6 +278,11 @@ public record Cgroups(
         .toList();
   }
 
+  /** A cleaner of empty groups may have removed some. */
+  public boolean exist() {
+    return folders().stream().allMatch(Files::exists);
+  }
+
   public List<Path> folders() {
     return distinct().stream().map(Cgroup::folder).toList();
   }

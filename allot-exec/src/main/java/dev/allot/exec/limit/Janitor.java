@@ -68,15 +68,16 @@ public record Janitor(Path cells, List<Path> groups) {
 
   /**
    * Kills until no process is left and the step is done. It gives up on those stuck in the kernel,
-   * which will never run again.
+   * which will never run again, and then returns false.
    */
-  public static void killAll(Supplier<List<Long>> processes, Step step) {
+  public static boolean killAll(Supplier<List<Long>> processes, Step step) {
     long deadline = System.nanoTime() + PATIENCE_NANOS;
     while (true) {
       List<Long> left = processes.get();
       left.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
-      if ((step.done() && left.isEmpty()) || System.nanoTime() - deadline > 0) {
-        return;
+      boolean done = step.done() && left.isEmpty();
+      if (done || System.nanoTime() - deadline > 0) {
+        return done;
       }
       LockSupport.parkNanos(PAUSE_NANOS);
     }

@@ -14,6 +14,7 @@ public record Launcher(
     ScratchWatch scratch,
     Sleepers sleepers,
     MachineEnd machineEnd,
+    StuckRuns stuckRuns,
     Executor background)
     implements AutoCloseable {
   @Override

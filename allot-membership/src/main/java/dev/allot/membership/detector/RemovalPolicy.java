@@ -7,6 +7,7 @@ import dev.allot.membership.local.Expiring;
 import dev.allot.membership.local.Self;
 import dev.allot.membership.message.Petition.Plea;
 import dev.allot.membership.rules.ViewDraft;
+import dev.allot.view.JoinTokens;
 import dev.allot.view.Member;
 import dev.allot.view.Member.State;
 import java.time.Duration;
@@ -55,6 +56,7 @@ public final class RemovalPolicy {
   private long clockMs;
 
   private int workerProbes;
+  private JoinTokens tokens = JoinTokens.NONE;
 
   public RemovalPolicy(Self self, LocalHealth health, Crowding crowding) {
     this.self = self;
@@ -189,9 +191,10 @@ public final class RemovalPolicy {
     for (Member suspect : self.view().roster().suspects()) {
       Suspicion suspicion = suspicions.get(suspect.id());
       if (suspicion != null && suspicion.probeDue(clockMs)) {
-        if (!suspect.workerOnly() || workerProbes < MOST_WORKER_PROBES) {
+        boolean revoked = isRevoked(suspect);
+        if (!revoked && (!suspect.workerOnly() || workerProbes < MOST_WORKER_PROBES)) {
           probe(suspect, suspicion);
-        } else if (!crowded) {
+        } else if (revoked || !crowded) {
           suspicion.probeBegan(clockMs);
           suspicion.probeEnded(false, clockMs);
         }
@@ -223,6 +226,12 @@ public final class RemovalPolicy {
     return stoppedAtMs.entrySet().stream()
         .filter(voter -> clockMs - voter.getValue() >= SEAT_KEPT_MS)
         .map(Map.Entry::getKey);
+  }
+
+  /** That its process runs excuses nothing. */
+  private boolean isRevoked(Member suspect) {
+    tokens = tokens.following(self.view().poolConfig());
+    return suspect.credential() != null && tokens.termsOf(suspect.credential()) == null;
   }
 
   public void removeOverdue(ViewDraft draft) {

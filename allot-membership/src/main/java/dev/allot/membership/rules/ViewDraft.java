@@ -426,7 +426,7 @@ public final class ViewDraft {
         }
       }
     }
-    dropRevoked(poolConfig);
+    suspectRevoked(poolConfig);
     Roster roster = roster();
     List<PeerId> voters = sameMembers() ? base.voterIds() : nextVoters(roster, sitting);
     List<Member> cordons = cordonsWithNewcomers(presentCordons(poolConfig, roster), roster);
@@ -465,15 +465,17 @@ public final class ViewDraft {
     return decree;
   }
 
-  /** Their links are closed from now on, so nobody need wait for their silence. */
-  private void dropRevoked(PoolConfig next) {
+  /** Their links are closed from now on, but their tasks may run until their leases end. */
+  private void suspectRevoked(PoolConfig next) {
     JoinTokens valid = JoinTokens.NONE.following(next);
     boolean same = next.tokens().equals(base.poolConfig().tokens());
     for (Member member : same ? List.copyOf(changed.values()) : roster().all()) {
       if (member.credential() != null && valid.termsOf(member.credential()) == null) {
-        drop(member);
         if (base.member(member.id()) == null) {
+          drop(member);
           removed.remove(member.id());
+        } else {
+          mark(member.id(), State.SUSPECT);
         }
       }
     }

@@ -37,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class Adoptions {
   private static final long ASK_HEIRS_EVERY_MS = 1_000;
 
+  /** No heir could join during an outage, so after one it has this long to learn that it must. */
+  private static final long AFTER_AN_OUTAGE_MS = 20_000;
+
+  private static final long OUTAGE_MS = 3_000;
+
   private final ShardState state;
   private final ShardBatch batch;
   private final WorkerOrders outbox;
@@ -49,6 +54,8 @@ public final class Adoptions {
   private final Map<TaskRef, Plea> pleas = new LinkedHashMap<>();
 
   private long askHeirsAtMs = Long.MIN_VALUE;
+  private long tickedAtMs;
+  private long servingSinceMs;
 
   /** An heir's request for one parked claim, which waits for permits or allowance. */
   public record Plea(PeerId heir, OwnerMessage.Orphan orphan, int lane, Shape shape, int slots) {
@@ -71,6 +78,8 @@ public final class Adoptions {
     this.lose = lose;
     this.loop = loop;
     batch = state.cache.batch;
+    tickedAtMs = loop.nowMs();
+    servingSinceMs = tickedAtMs;
   }
 
   /** Only a claim that knows its worker's disk can be parked. */
@@ -172,6 +181,8 @@ public final class Adoptions {
    * that has none needs a timeout.
    */
   private void review(boolean ask) {
+    servingSinceMs = loop.nowMs() - tickedAtMs > OUTAGE_MS ? loop.nowMs() : servingSinceMs;
+    tickedAtMs = batch.writable() ? loop.nowMs() : tickedAtMs;
     if (state.parkedClaims.isEmpty() || !batch.writable()) {
       return;
     }
@@ -197,8 +208,10 @@ public final class Adoptions {
 
   /** A date that jumps back must not make it wait for ever. */
   private long leftMs(Claim parked) {
-    return patienceMs(parked)
-        - Math.abs(loop.wallMs() - requireNonNull(parked.absence()).sinceMs());
+    long awayMs = Math.abs(loop.wallMs() - requireNonNull(parked.absence()).sinceMs());
+    return Math.max(
+        patienceMs(parked) - awayMs,
+        Math.min(patienceMs(parked), AFTER_AN_OUTAGE_MS) - (loop.nowMs() - servingSinceMs));
   }
 
   /** The member that has its worker's disk, or an empty folder in place of that. */
@@ -207,6 +220,16 @@ public final class Adoptions {
     Roster roster = router.view().roster();
     Member heir = roster.onDisk(custody.disk());
     return heir != null ? heir : roster.newOn(custody.node());
+  }
+
+  /** Whether its worker is being restarted, or is back. */
+  boolean expectsHeir(Claim parked) {
+    return requireNonNull(parked.absence()).heir() == Claim.Heir.EXPECTED
+        || successorOf(parked) != null;
+  }
+
+  boolean hasPlea(TaskRef task) {
+    return pleas.containsKey(task);
   }
 
   boolean succeeds(PeerId worker, Claim parked) {

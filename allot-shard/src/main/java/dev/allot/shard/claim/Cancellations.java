@@ -100,7 +100,8 @@ public final class Cancellations {
     Claim claim = state.claims.get(task);
     if (claim == null || claim.state() == Claim.State.WAITING) {
       cancelWaiting(open, WHILE_WAITING);
-    } else if (claim.state() == Claim.State.PARKED) {
+    } else if (claim.state() == Claim.State.PARKED
+        && (state.level < 8 || !claims.adoptions().expectsHeir(claim))) {
       claims.cancelParked(open, claim);
     } else if (!claim.stopAsked()) {
       claims.askToStop(claim);
@@ -134,6 +135,10 @@ public final class Cancellations {
     if (claim == null) {
       return;
     }
+    if (claim.state() == Claim.State.PARKED) {
+      awaitAdoption(claim, 0, KILL_PATIENCE_MS);
+      return;
+    }
     boolean slowed = state.speed(task) < 1;
     long leftMs =
         leftBeforeMs - ASK_AGAIN_MS / (slowed ? WorkerMessage.Check.MOST_GRACE_STRETCH : 1);
@@ -145,6 +150,27 @@ public final class Cancellations {
     } else {
       askAgainSoon(task, silentMs, leftMs);
     }
+  }
+
+  /** Once its heir has it, it is stopped in order. It does not wait for a full cap to let it. */
+  private void awaitAdoption(Claim claim, long pleadedMs, long leftMs) {
+    if (pleadedMs >= WORKER_PATIENCE_MS || leftMs <= 0) {
+      claims.cancelUnanswered(claim, UNANSWERED);
+    }
+    loop.afterMs(
+        ASK_AGAIN_MS,
+        () ->
+            batch.guarded(
+                () -> {
+                  Claim now = state.claims.get(claim.task());
+                  if (now != null && now.state() == Claim.State.PARKED) {
+                    long moreMs = claims.adoptions().hasPlea(now.task()) ? ASK_AGAIN_MS : 0;
+                    awaitAdoption(now, pleadedMs + moreMs, leftMs - ASK_AGAIN_MS);
+                  } else if (now != null && now.state() == Claim.State.CANCELLING) {
+                    claims.askToStop(now);
+                    awaitStop(backlog.load(now.task()));
+                  }
+                }));
   }
 
   /**
@@ -185,7 +211,7 @@ public final class Cancellations {
   /** Takes up the cancels that earlier owners have answered and not finished. */
   public void resume() {
     for (Claim claim : state.claims.values()) {
-      if (claim.state() == Claim.State.CANCELLING) {
+      if (claim.stopAsked() && claim.state() != Claim.State.CANCELLED) {
         awaitStop(backlog.load(claim.task()));
       }
     }

@@ -330,7 +330,9 @@ public final class Claims {
   /** The worker's answer, or its removal, then ends the task as cancelled. */
   void askToStop(Claim claim) {
     state.setClaim(claim.task(), claim.askedToStop());
-    check(claimOf(claim.task()));
+    if (claim.holdsSlots()) {
+      check(claimOf(claim.task()));
+    }
   }
 
   /** Repeats a committed order to stop, and answers whether the worker has answered the last. */
@@ -365,7 +367,17 @@ public final class Claims {
 
   /** Cancels a task without its worker's word, unless that comes first. */
   void cancelUnanswered(Claim claim, String reason) {
-    whileOpen(Step.CANCEL, claim, _ -> cancel(backlog.load(claim.task()), reason));
+    whileOpen(
+        Step.CANCEL,
+        claim,
+        open -> {
+          if (open.state() == Claim.State.PARKED) {
+            state.cache.batch.use();
+            cancelParked(backlog.load(open.task()), open);
+          } else {
+            cancel(backlog.load(open.task()), reason);
+          }
+        });
   }
 
   /** A result may hold its task's whole request, and any number may fall due at once. */

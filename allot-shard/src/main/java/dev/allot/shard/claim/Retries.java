@@ -60,7 +60,13 @@ public final class Retries {
         boolean again = (failed && retriesLeft) || outcome.cause() == Outcome.Cause.REQUEUED;
         yield again ? claim.failed(outcome.meteredMs(), outcome.cpuMs()) : null;
       }
-      case PEER_FAULT -> policy.runsAtMostOnce() ? null : afterPeerFault(claim);
+      case PEER_FAULT -> {
+        // The task itself may be what breaks its only peer, and each attempt is free.
+        boolean sameFault = claim.workerTriedBefore() && claim.attempts().size() < MAX_EVICTIONS;
+        yield policy.runsAtMostOnce()
+            ? null
+            : sameFault ? claim.blameless() : afterPeerFault(claim);
+      }
       case NOT_LAUNCHED -> {
         boolean sameFault = claim.workerTriedBefore() && claim.attempts().size() < MAX_LAUNCHES;
         yield sameFault ? claim.blameless() : afterPeerFault(claim);

@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * @param slots those that it takes on its worker; 0 in data format 1, which has no allowance either
  * @param host its worker's, which the view forgets when it removes the worker
  * @param ends how the last few attempts ended; null if none has
- * @param stopAsked the task is cancelled, and its worker is to end it within its grace period
+ * @param stopAsked the task is cancelled, and its worker is to end it within its grace period. From
+ *     level 8 on a parked claim may have it, while its heir is expected.
  * @param cpuMs the CPU time of the attempts that were charged
  * @param evictions the attempts that were killed for what others use
  * @param custody null while the task waits, and before level 7

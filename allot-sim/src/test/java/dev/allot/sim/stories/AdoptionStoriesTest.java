@@ -170,6 +170,36 @@ class AdoptionStoriesTest {
     assertThat(drained).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageOfThePoolDoesNotUseUpItsWait(boolean pause) {
+    String id = start(ONCE);
+    Fabric.Split split = cut();
+    stage.world.runForMs(20_000);
+    List<SimulatedHost> stable = stage.pool.hosts().subList(0, 9);
+    stable.forEach(
+        host -> {
+          if (pause) {
+            host.machine().pause();
+          } else {
+            host.machine().crash();
+          }
+        });
+    stage.world.runForMs(120_000);
+    stable.forEach(
+        host -> {
+          if (pause) {
+            host.machine().resume();
+          } else {
+            stage.pool.start(host);
+          }
+        });
+    stage.world.runForMs(5_000);
+    split.heal();
+
+    assertSurvives(id);
+  }
+
   @Test
   void nothingWaitsForAWorkerThatWasStopped() {
     String id = start(LONG);

@@ -7,6 +7,7 @@ import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.env.Runner;
 import dev.allot.gateway.PoolApi;
 import dev.allot.spec.ImagePin;
 import dev.allot.testkit.Commands;
@@ -47,6 +48,21 @@ class FileStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(stage.call(PoolApi::status).lanes()).noneMatch(PoolStatus.Lane::waitsForItsShare);
+  }
+
+  @Test
+  void aGpuStaysTakenWhileAProcessCannotDieAndTheStatusSaysSo() {
+    var hung = new Runner.Stuck("7-0-0", Map.of("gpu", List.of("0")), 0);
+    onEachHost(host -> host.stuck = List.of(hung));
+    stage.world.runForMs(5_000);
+    List<String> next = stage.submit(1, GpuTasks.of("a", 1, 1).sleepMs(1_000L).build());
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(next)).containsOnly(Task.State.WAITING);
+    assertThat(stage.call(PoolApi::status).toString()).contains("a process of task 7-0-0");
+    onEachHost(host -> host.stuck = List.of());
+    stage.world.runForMs(5_000);
+    assertThat(stage.states(next)).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test

@@ -205,14 +205,31 @@ class JoinTokenStoriesTest {
     SimulatedHost other = join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
 
     revokeThief(wholeToken);
-    assertThat(stage.view().member(idOf(thief))).isNull();
+    assertThat(stage.view().trusts(idOf(thief))).isFalse();
     thief.machine().crash();
     stage.pool.start(thief);
-    stage.world.runForMs(10_000);
+    stage.world.runForMs(20_000);
 
     assertThat(thief.ready()).isFalse();
     assertThat(stage.task(id).host()).isEqualTo(other.name());
     assertThat(stage.task(id).attempts()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedWorkersCommandStandsStillBeforeItsNextAttemptBegins(boolean cutOff) {
+    stage.submit(1, TaskRequest.builder("rented").command(List.of("sleep", "600")).build());
+    stage.world.runForMs(5_000);
+    SimulatedHost other = join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
+    if (cutOff) {
+      stage.world.network().split(List.of(thief.machine()));
+    }
+
+    revokeThief(false);
+
+    assertThat(stage.pool.await(() -> !other.machine().actingCommands().isEmpty(), 20_000))
+        .isTrue();
+    assertThat(thief.machine().actingCommands()).isEmpty();
   }
 
   @ParameterizedTest

@@ -127,6 +127,24 @@ class KeptRunsStoriesTest {
     assertThat(stage.states(List.of(id, narrow))).containsOnly(Task.State.SUCCEEDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelDuringARestartStopsItInOrderOrElseSoon(boolean comesBack) {
+    String id = start(ONCE);
+    worker().setServiceManager(() -> {});
+    restart(StopRequest.of(worker().name()));
+    assertThat(stage.pool.await(() -> worker().peer() == null, 10_000)).isTrue();
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    stage.world.runForMs(5_000);
+    if (comesBack) {
+      stage.pool.start(worker());
+    }
+    stage.world.runForMs(comesBack ? 5_000 : 30_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(resultOf(stage.task(id)).chargedMs() >= 10_000).isEqualTo(comesBack);
+  }
+
   @Test
   void aRestartDoesNotWaitForItThoughThePeerIsAwayForLongerThanItRan() {
     String id = start(ONCE);
