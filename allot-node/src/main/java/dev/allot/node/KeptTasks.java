@@ -25,7 +25,7 @@ final class KeptTasks {
   }
 
   /** Fewer slots or devices do no harm, as a run keeps what it has until it ends. */
-  private static @Nullable String harmfulChange(NodeConfig config, KeptNeeds needs) {
+  static @Nullable String harmfulChange(NodeConfig config, KeptNeeds needs) {
     boolean byToken = config.joining() != null;
     ExecConfig exec = config.execConfig();
     Integer memoryMb = exec.limits().memoryMb();

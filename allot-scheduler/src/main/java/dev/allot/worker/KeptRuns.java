@@ -52,7 +52,8 @@ final class KeptRuns {
       @Nullable Long timeLimitMs,
       long beyondLimitMs,
       boolean warningToCome,
-      List<Integer> lenders) {}
+      List<Integer> lenders,
+      @Since(8) @Nullable Boolean stoppedAtLimit) {}
 
   void add(int shard, Assignment assignment, RunHandle handle) {
     var key = new Key(shard, assignment.claim());

@@ -96,6 +96,11 @@ final class TaskRun {
   private Runner.@Nullable Run process;
   private @Nullable RunHandle handle;
   private boolean askedToKeep;
+  private boolean savesItsStop;
+
+  /** An earlier process sent it the SIGTERM of its time limit. */
+  private boolean inheritedStop;
+
   private Loop.@Nullable Timer timer;
   private @Nullable Stop stop;
 
@@ -241,6 +246,16 @@ final class TaskRun {
     vacated = found.saved().ended();
     process = found.resume(launch.withSpeed(speedOfProcess()), this::end);
     process.whenVacated(this::vacate);
+    if (Boolean.TRUE.equals(saved.stoppedAtLimit())) {
+      savesItsStop = true;
+      inheritedStop = true;
+      stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
+    }
+  }
+
+  /** Only a pool at level 8 has no peer that would take that for a run that goes on. */
+  void saveStops() {
+    savesItsStop = true;
   }
 
   /** Has it outlive this process. Only the first call can answer with a handle. */
@@ -266,9 +281,13 @@ final class TaskRun {
     return handle != null && handle.visited();
   }
 
-  /** A run that was told to end is not saved, as its heir would take that end for its own. */
+  /**
+   * After any stop but that of its time limit, the attempt gives no result that is worth keeping.
+   */
   private void save() {
     if (handle != null) {
+      boolean atLimit =
+          savesItsStop && stop != null && stop.cause() == Cause.TIME_LIMIT && !requeued;
       RunClock.Reading now = now();
       var progress =
           new KeptRuns.KeptProgress(
@@ -281,8 +300,9 @@ final class TaskRun {
               timeLimitMs,
               beyondLimitMs,
               warningToCome != null,
-              lenders);
-      handle.save(stop == null ? Codec.PLAIN.encode(progress) : null);
+              lenders,
+              atLimit ? true : null);
+      handle.save(stop == null || atLimit ? Codec.PLAIN.encode(progress) : null);
     }
   }
 
@@ -427,7 +447,7 @@ final class TaskRun {
   }
 
   private boolean endedByItself() {
-    return phase() == Phase.ENDED && !requireNonNull(process).signalled();
+    return phase() == Phase.ENDED && !inheritedStop && !requireNonNull(process).signalled();
   }
 
   /** While its claim is not its worker's, a later attempt may have its files. */
@@ -529,7 +549,7 @@ final class TaskRun {
       }
       return;
     }
-    if (first && graceMs > 0) {
+    if (first && graceMs > 0 && !inheritedStop) {
       process.terminate();
     }
     killAtOwnMicros = first ? ownMicros(process) + graceMs * 1000 : killAtOwnMicros;
@@ -703,7 +723,7 @@ final class TaskRun {
 
   private void end(Runner.Exit exit) {
     RunClock.Reading last = clock.at(loop.nowMicros() - exit.endedAgoMicros());
-    if (process != null && !exit.killed()) {
+    if (process != null && !exit.killed() && !inheritedStop) {
       stop = null;
     }
     // What it ran between its limit and being told to end is the peer's doing, as is a late launch.

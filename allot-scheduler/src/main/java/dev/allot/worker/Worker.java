@@ -350,6 +350,9 @@ public final class Worker {
 
   /** A gang's ranks are bound to their peers' processes, so a restart waits for it. */
   private void keepIfDue(Execution execution) {
+    if (execution.started() && router.view().level() >= 8) {
+      execution.run().saveStops();
+    }
     if (execution.started()
         && !execution.inGang()
         && context.loop().nowMs() - execution.arrivedAtMs >= OwnerMessage.Orphan.LEAST_KEPT_MS

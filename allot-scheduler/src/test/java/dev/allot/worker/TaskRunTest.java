@@ -178,6 +178,15 @@ class TaskRunTest {
   }
 
   @Test
+  void anOrphanIsKilledWithNoNoteInItsLog() {
+    TaskRun run = start(COMMAND, 1);
+    run.setDisowned(true);
+    run.stop(Outcome.Cause.PEER_STOPPED, "", 0);
+
+    assertThat(calls).contains("kill").doesNotContain("explainStop");
+  }
+
+  @Test
   void aRunThatEndedWithinItsGraceGoesOnStoringItsFiles() {
     TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).build(), 1);
     run.stop(Outcome.Cause.TIME_LIMIT, "", Long.MAX_VALUE);

@@ -736,6 +736,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       } else {
         Cgroup sharing = cell.groups().spareIfSharing();
         launcher.cells().destroy(cell);
+        Supervision seen = supervision;
+        launcher
+            .stuckRuns()
+            .note(cell, launch, seen == null ? 0 : megabytes(seen.limits().peakBytes()));
         if (sharing != null) {
           launcher
               .cellMaker()

@@ -59,6 +59,8 @@ class KeptRunTest extends RunnerCase {
     PLAIN,
     /** It waits for the exit, and saves no outcome. */
     ENDED,
+    /** It is kept only once {@code ready} is there. */
+    LATE,
     ENTERED,
     WARM,
     SLURM,
@@ -96,6 +98,14 @@ class KeptRunTest extends RunnerCase {
         Kind.PLAIN,
         LONG_MS,
         "until [ -e held ]; do sleep 0.01; done; " + leftover + AWAIT_GO + "echo last) & exit 7");
+
+    assertEnded(takeOver().exit().join(), 7, "last\n");
+  }
+
+  @Test
+  void aTaskWhoseMainProcessEndedBeforeItWasKeptIsKept() throws Exception {
+    String leftover = "(while kill -0 $$; do sleep 0.01; done 2>&-; sleep 0.3; : >ready; ";
+    crash(Kind.LATE, LONG_MS, leftover + AWAIT_GO + "echo last) & exit 7");
 
     assertEnded(takeOver().exit().join(), 7, "last\n");
   }
@@ -270,7 +280,7 @@ class KeptRunTest extends RunnerCase {
   private static TaskRequest request(Kind kind, Path work, String script) {
     TaskRequest.Builder task = TestRunner.shell("a", script).toBuilder().cwd(work.toString());
     switch (kind) {
-      case PLAIN, ENDED, ENTERED -> {}
+      case PLAIN, ENDED, LATE, ENTERED -> {}
       case WARM ->
           task.command(List.of("/usr/bin/python3", "-Sc", SERVER)).forkServer("one").stdin(script);
       case SLURM, IN_STEP -> {
@@ -313,6 +323,7 @@ class KeptRunTest extends RunnerCase {
         peer.start(launchOf(request(kind, work, "true"))).exit().join();
       }
       TestRunner.Started task = peer.start(launchOf(request(kind, work, arguments[3])));
+      await(() -> kind != Kind.LATE || Files.exists(work.resolve("ready")));
       RunHandle handle = requireNonNull(task.run().keep(new byte[] {1}));
       handle.save(new byte[] {1});
       await(handle::holds);
@@ -336,7 +347,8 @@ class KeptRunTest extends RunnerCase {
           assertThat(handle.holds()).isTrue();
         }
         case IN_STEP -> assertThat(handle.holds()).isFalse();
-        case PLAIN, ENTERED, WARM -> assertThat(handle.visited()).isEqualTo(kind == Kind.ENTERED);
+        case PLAIN, LATE, ENTERED, WARM ->
+            assertThat(handle.visited()).isEqualTo(kind == Kind.ENTERED);
       }
       halt();
     }

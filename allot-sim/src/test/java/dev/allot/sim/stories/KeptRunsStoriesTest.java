@@ -5,12 +5,14 @@ import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.resultOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.ApiError;
 import dev.allot.api.Explanation;
 import dev.allot.api.Lanes;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.TaskSignal;
 import dev.allot.peer.Peer;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.OwnerMessage;
@@ -82,13 +84,45 @@ class KeptRunsStoriesTest {
   }
 
   @Test
-  void aRunThatWasToldToEndIsNotTakenOver() {
+  void aCrashInTheGracePeriodOfItsTimeLimitNeitherRepeatsNorPardonsIt() {
     String id =
         start(ONCE.toBuilder().command(List.of("stubborn", "14")).timeLimitMs(9_000L).build());
     crashFor(1_000);
     stage.world.runForMs(20_000);
 
-    assertThat(stage.task(id).state()).isEqualTo(Task.State.LOST);
+    assertThat(resultOf(stage.task(id)).exitCode()).isEqualTo(124);
+    assertThat(stage.runs(_ -> true)).hasSize(1);
+  }
+
+  @Test
+  void aRunThatWasToldToEndForAnotherCauseIsNotTakenOver() {
+    String id =
+        start(
+            ONCE.toBuilder()
+                .command(List.of("stubborn", "14"))
+                .atMostOnce(false)
+                .requeueable(true)
+                .build());
+    stage.<Task>call((api, reply) -> api.requeue(id, 1, reply));
+    crashFor(1_000);
+    stage.world.runForMs(30_000);
+
+    assertThat(resultOf(stage.task(id)).attempt()).isEqualTo(2);
+  }
+
+  @Test
+  void aSignalsRevisionFromBeforeACrashIsNeitherGivenAgainNorTakenForOvertaken() {
+    String id = start(ONCE);
+    String before = stage.call((api, reply) -> api.signalRevision(id, reply));
+    crashFor(1_000);
+    stage.world.runForMs(5_000);
+    String after = stage.call((api, reply) -> api.signalRevision(id, reply));
+    var signal = new TaskSignal("USR1", null);
+
+    Stage.assertFails(
+        () -> stage.<Task>call((api, reply) -> api.signal(id, signal, before, reply)),
+        ApiError.Code.CONFLICT);
+    stage.<Task>call((api, reply) -> api.signal(id, signal, after, reply));
   }
 
   @Test

@@ -137,10 +137,7 @@ class PhaseStoriesTest {
     return switch (event) {
       case EVICTION -> when == When.PREPARING || when == When.RUNNING;
       // A gang's ranks are bound to their peers' processes, for as long as it needs them.
-      case CRASH ->
-          where == Where.ALONE
-              ? when == When.STOPPING
-              : where == Where.FIRST || when != When.VACATED;
+      case CRASH -> where == Where.FIRST || (where == Where.FURTHER && when != When.VACATED);
       default -> false;
     };
   }
