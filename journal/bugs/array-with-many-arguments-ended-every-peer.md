@@ -13,6 +13,8 @@
 - An array that would expand beyond 256 MiB is refused at once. That is what this one gets until `allot upgrade finish`.
 - A task's size now counts its hosts and needs, which could be 100 KB that no bound saw.
 
+**What failed.** The first mend gave each element a view of the arguments, and all three peers died as before. `TaskRequest` packs a long command into one text, and so copied each view. The stories had passed, as they measure what is stored. `JoinedWords` is now left as it is.
+
 **Options that were not built.** `sbatch` could put the arguments in its script, but other clients would stay as they were. The index could travel in a variable, but then each element has variables of its own, which costs the usual small array more.
 
 **Tests.** `ArrayStoriesTest.manyArgumentsAreStoredOnceAndReachEachElementAndItsRerun` and `anArrayThatExpandsTooFarIsRefusedAtOnce`, and `PieceWindowTest`.

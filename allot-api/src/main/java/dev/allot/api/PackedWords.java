@@ -29,6 +29,7 @@ public final class PackedWords extends AbstractList<String> implements RandomAcc
   public static List<String> of(List<String> words) {
     return words.size() <= FEW
             || words instanceof PackedWords
+            || words instanceof JoinedWords
             || words.stream().anyMatch(Objects::isNull)
         ? words
         : new PackedWords(words);

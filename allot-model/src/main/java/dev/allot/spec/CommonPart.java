@@ -3,13 +3,14 @@ package dev.allot.spec;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import dev.allot.api.JoinedWords;
+import dev.allot.api.PackedWords;
 import dev.allot.api.Since;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public record CommonPart(
     @Since(8) @Nullable List<String> lastWords) {
   /** A smaller part would not pay for its rows. */
   private static final int LEAST_CHARS = 256;
+
+  public CommonPart {
+    lastWords = lastWords == null ? null : PackedWords.of(lastWords);
+  }
 
   /** Compares each task with the one before. That is quick if they hold the very same objects. */
   public static final class Finder {
@@ -72,16 +77,8 @@ public record CommonPart(
   /** A short one would come and go by chance, and split a run of tasks that are otherwise alike. */
   private static @Nullable List<String> equalEnd(
       @Nullable List<String> one, @Nullable List<String> other) {
-    if (one == null || other == null) {
-      return null;
-    }
-    int words = 0;
-    while (words < Math.min(one.size(), other.size())
-        && one.get(one.size() - 1 - words).equals(other.get(other.size() - 1 - words))) {
-      words++;
-    }
-    List<String> end = other.subList(other.size() - words, other.size());
-    return charsOf(end) >= LEAST_CHARS ? end : null;
+    List<String> end = one == null || other == null ? List.of() : JoinedWords.commonEnd(one, other);
+    return end.size() >= LEAST_CHARS || charsOf(end) >= LEAST_CHARS ? end : null;
   }
 
   private static <T> @Nullable T ifEqual(@Nullable T one, @Nullable T other) {
@@ -154,9 +151,7 @@ public record CommonPart(
   }
 
   private @Nullable List<String> withLastWords(@Nullable List<String> own) {
-    return own == null || lastWords == null
-        ? own
-        : Stream.concat(own.stream(), lastWords.stream()).toList();
+    return own == null || lastWords == null ? own : new JoinedWords(own, lastWords);
   }
 
   private static @Nullable Map<String, String> without(

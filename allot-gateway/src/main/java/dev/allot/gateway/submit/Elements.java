@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.ArrayIndexes;
+import dev.allot.api.JoinedWords;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskBatch;
@@ -61,9 +62,8 @@ final class Elements {
     if (problem != null) {
       throw ApiException.invalid("tasks[0]." + problem);
     }
-    String[] arguments =
-        requireNonNullElse(task.command(), List.<String>of()).toArray(String[]::new);
-    tasks = Lists.transform(indexes, index -> element(task, index, arguments));
+
+    tasks = Lists.transform(indexes, index -> element(task, index));
     template = TaskSpec.of(task);
     digest = TaskDigest.of(template);
     TaskSpec last = TaskSpec.of(tasks.getLast());
@@ -81,11 +81,11 @@ final class Elements {
     }
   }
 
-  /** Its command is a view, as a request holds all its elements at once. */
-  private static TaskRequest element(TaskRequest task, long index, String[] arguments) {
+  private static TaskRequest element(TaskRequest task, long index) {
+    List<String> arguments = requireNonNullElse(task.command(), List.of());
     return task.toBuilder()
         .key(task.key() + ":" + index)
-        .command(Lists.asList(Long.toString(index), arguments))
+        .command(new JoinedWords(List.of(Long.toString(index)), arguments))
         .build();
   }
 

@@ -8,6 +8,7 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ArrayIndexes;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.JoinedWords;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
 import dev.allot.api.ResultPage;
@@ -17,6 +18,7 @@ import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
+import dev.allot.spec.TaskSpec;
 import dev.allot.testkit.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,6 +172,24 @@ class ArrayStoriesTest {
         .map(List::getFirst)
         .hasSize(300)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void elementsShareTheirArgumentsOnTheHeapToo() {
+    List<String> packed = TASK.toBuilder().command(FILES).build().command();
+    List<List<String>> commands =
+        Stream.of("1", "2")
+            .map(
+                index ->
+                    TaskSpec.of(
+                            TASK.toBuilder()
+                                .command(new JoinedWords(List.of(index), packed))
+                                .build())
+                        .process()
+                        .command())
+            .toList();
+
+    assertThat(JoinedWords.commonEnd(commands.getFirst(), commands.getLast())).isSameAs(packed);
   }
 
   @Test
