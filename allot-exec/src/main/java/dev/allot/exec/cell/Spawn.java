@@ -411,16 +411,15 @@ public final class Spawn {
    * end goes to {@code save} before it leaves the connection.
    */
   public boolean receive(Proxy first, BiConsumer<byte[], Boolean> save) throws IOException {
-    byte[] reply = first.peek(list);
-    if (reply == null) {
-      return false;
-    }
-    boolean mainHadEnded = mainEnded;
-    take(list.parse(reply));
-    if (cellEmpty || mainEnded != mainHadEnded) {
-      save.accept(reply, cellEmpty);
-    }
-    return first.receive(list) != null;
+    return first.receive(
+        list,
+        reply -> {
+          boolean mainHadEnded = mainEnded;
+          take(list.parse(reply));
+          if (cellEmpty || mainEnded != mainHadEnded) {
+            save.accept(reply, cellEmpty);
+          }
+        });
   }
 
   private void take(CallList.Reply reply) throws IOException {

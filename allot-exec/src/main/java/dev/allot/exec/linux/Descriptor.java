@@ -2,14 +2,12 @@ package dev.allot.exec.linux;
 
 import static dev.allot.exec.linux.Libc.check;
 import static dev.allot.exec.linux.Libc.syscall;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,14 +16,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** An open file, pipe or socket of the peer. None passes to a program that the peer starts. */
 public final class Descriptor implements AutoCloseable {
   private static final int MSG_CMSG_CLOEXEC = 0x40000000;
-  private static final int MSG_PEEK = 2;
-  private static final long PEEK_PERIOD_NANOS = 100_000;
+  private static final int MSG_PEEK_AND_WAITALL = 0x102;
   static final int SOL_SOCKET = 1;
   static final int SCM_RIGHTS = 1;
   private static final int O_RDWR = 2;
@@ -46,7 +42,6 @@ public final class Descriptor implements AutoCloseable {
   private static final short POLLIN = 1;
   private static final short POLLPRI = 2;
   private static final short POLLOUT = 4;
-  private static final short POLLRDHUP = 0x2000;
   private static final int POLL_ENTRY_BYTES = 8;
   static final int CONTROL_HEADER_BYTES = 16;
 
@@ -287,21 +282,14 @@ public final class Descriptor implements AutoCloseable {
   }
 
   /** Waits for that many bytes of a socket, and leaves them there. Null at the end. */
-  byte @Nullable [] peek(int count) throws IOException {
-    // They may be more than the thread's buffer holds.
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment bytes = arena.allocate(count);
-      for (boolean last = false; ; LockSupport.parkNanos(PEEK_PERIOD_NANOS)) {
-        // A long write comes in pieces, and a peek waits only for the first.
-        long there = syscall(Syscall.RECVFROM, number, bytes.address(), count, MSG_PEEK, 0, 0);
-        if (there == count) {
-          return bytes.toArray(JAVA_BYTE);
-        } else if (there <= 0 || last) {
-          return null;
-        }
-        last = isReadyFor(POLLRDHUP);
-      }
+  byte @Nullable [] peek(int count) {
+    if (syscall(Syscall.RECVFROM, number, Libc.bufferAddress(), count, MSG_PEEK_AND_WAITALL, 0, 0)
+        != count) {
+      return null;
     }
+    byte[] bytes = new byte[count];
+    Libc.buffer().get(bytes);
+    return bytes;
   }
 
   /** Waits for that many bytes. */

@@ -3,6 +3,7 @@ package dev.allot.exec.linux;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -177,20 +178,35 @@ public final class Proxy implements AutoCloseable {
 
   /** Waits for the list's next reply. Returns null if the process has ended. */
   public CallList.@Nullable Reply receive(CallList list) throws IOException {
-    ByteBuffer reply = CallList.allocate(list.replyBytes());
-    while (reply.hasRemaining()) {
-      ByteBuffer piece = connection.read(reply.remaining());
-      if (piece == null) {
-        return null;
-      }
-      reply.put(piece);
-    }
-    return list.new Reply(reply);
+    byte[] reply = readReply(list);
+    return reply == null ? null : list.parse(reply);
   }
 
-  /** As {@link #receive}, but the reply stays to be received. See {@link CallList#parse}. */
-  public byte @Nullable [] peek(CallList list) throws IOException {
-    return connection.peek(list.replyBytes());
+  public interface ReplyReader {
+    /** See {@link CallList#parse}. */
+    void read(byte[] reply) throws IOException;
+  }
+
+  /**
+   * The same, but the reader has the reply before that leaves the connection, unless it is too long
+   * to arrive at once. Returns false if the process has ended.
+   */
+  public boolean receive(CallList list, ReplyReader reader) throws IOException {
+    boolean peeks = list.replyBytes() <= PIECE_BYTES;
+    byte[] reply = peeks ? connection.peek(list.replyBytes()) : readReply(list);
+    if (reply == null) {
+      return false;
+    }
+    reader.read(reply);
+    return !peeks || readReply(list) != null;
+  }
+
+  private byte @Nullable [] readReply(CallList list) throws IOException {
+    try {
+      return connection.readFully(list.replyBytes()).array();
+    } catch (EOFException _) {
+      return null;
+    }
   }
 
   /** Between lists, it can have nothing else to say. */

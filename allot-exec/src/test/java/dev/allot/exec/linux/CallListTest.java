@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs lists on a real proxy, with no privilege. */
 class CallListTest {
@@ -98,15 +100,18 @@ class CallListTest {
     assertThat(pidOf(proxy)).isEqualTo(proxy.pid());
   }
 
-  @Test
-  void aLongReplyCanBePeekedAtWhole() throws IOException {
-    list.output(100_000);
+  @ParameterizedTest
+  @ValueSource(ints = {8, 100_000, 1_000_000})
+  void aReplyOfAnyLengthIsReadWholeAndOnce(int bytes) throws IOException {
+    list.output(bytes);
     CallList.Call pid = list.call(Syscall.GETPID);
     list.end();
     proxy.send(list);
+    List<Long> told = new ArrayList<>();
 
-    assertThat(list.parse(proxy.peek(list)).of(pid)).isEqualTo(proxy.pid());
-    assertThat(proxy.receive(list).of(pid)).isEqualTo(proxy.pid());
+    assertThat(proxy.receive(list, reply -> told.add(list.parse(reply).of(pid)))).isTrue();
+
+    assertThat(told).containsExactly(pidOf(proxy));
   }
 
   @Test
