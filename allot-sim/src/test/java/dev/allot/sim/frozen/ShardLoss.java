@@ -11,12 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A busy pool loses the four replicas of one shard and some workers, and later gets them back. */
 public final class ShardLoss {
   static final String UNFUNDED = "the live lanes lack allowance";
-  static final String OFF_SHARE = "a lane is over 5% off its share of the live slots";
+  static final String OFF_SHARE = "a lane is off its share of the live slots";
   static final String UNDER_MINTED = "less was minted than is frozen";
   static final String OVER_MINTED = "more was minted than is frozen";
   static final String NOT_FROZEN = "the amount out of reach changed";
@@ -34,6 +35,11 @@ public final class ShardLoss {
   private static final long RECOVERY_MS = 20_000;
   private static final long SHARE_WINDOW_MS = 5000;
   private static final long SAMPLE_MS = 100;
+
+  /** Just after the crash, a lane that lost more than the others is paid back at their cost. */
+  private static final long REPAYING_MS = 20_000;
+
+  private static final double REPAYING_LEEWAY = 0.04;
 
   /** Longer than all that was minted ahead would last. */
   private static final long OUTAGE_MS = 150_000;
@@ -57,7 +63,9 @@ public final class ShardLoss {
     victims.forEach(host -> host.machine().powerOff());
 
     busy.world.runForMs(RECOVERY_MS - SHARE_WINDOW_MS);
-    checkSharesOfNextWindow();
+    sampleFor(REPAYING_MS, used -> checkShares(used, REPAYING_LEEWAY));
+    sampleFor(SHARE_WINDOW_MS, this::checkAllAreUsed);
+    busy.world.runForMs(SHARE_WINDOW_MS);
     LedgerReport recovered = busy.audit();
     checkLiveLanesAreFunded(recovered);
     checkFrozenIsShown(recovered);
@@ -65,7 +73,8 @@ public final class ShardLoss {
     List<LedgerReport> audits = busy.auditEverySecond(OUTAGE_MS);
     checkNothingThaws(recovered, audits);
     checkAmountMinted(audits);
-    checkSharesOfNextWindow();
+    sampleFor(SHARE_WINDOW_MS, used -> checkShares(used, 0.05));
+    busy.world.runForMs(SHARE_WINDOW_MS);
 
     victims.forEach(busy.pool::start);
     busy.world.runForMs(RECOVERY_MS);
@@ -86,19 +95,37 @@ public final class ShardLoss {
     return set.seats().stream().anyMatch(seat -> seat.address().equals(host.machine().address()));
   }
 
-  private void checkSharesOfNextWindow() {
-    Map<String, Long> slotMs = new HashMap<>();
-    for (long elapsedMs = 0; elapsedMs < SHARE_WINDOW_MS; elapsedMs += SAMPLE_MS) {
-      busy.world.runForMs(SAMPLE_MS);
-      for (String lane : BusyPool.SHARES.keySet()) {
-        slotMs.merge(lane, busy.slotsRunning(lane) * SAMPLE_MS, Long::sum);
-      }
+  /** Gives each lane's part of the live slots over that time, once the world has run so long. */
+  private void sampleFor(long ms, Consumer<Map<String, Double>> then) {
+    Map<String, Double> used = new HashMap<>();
+    long samples = ms / SAMPLE_MS;
+    for (long sample = 1; sample <= samples; sample++) {
+      busy.world.afterMs(
+          sample * SAMPLE_MS,
+          () ->
+              BusyPool.SHARES
+                  .keySet()
+                  .forEach(
+                      lane ->
+                          used.merge(
+                              lane,
+                              (double) busy.slotsRunning(lane) / LIVE_SLOTS / samples,
+                              Double::sum)));
     }
+    busy.world.afterMs(ms + 1, () -> then.accept(used));
+  }
+
+  private void checkShares(Map<String, Double> used, double leeway) {
     BusyPool.SHARES.forEach(
         (lane, share) -> {
-          double error = slotMs.getOrDefault(lane, 0L) / (share * LIVE_SLOTS * SHARE_WINDOW_MS) - 1;
-          require(Math.abs(error) <= 0.05, OFF_SHARE, lane + " by " + error);
+          double error = used.get(lane) / share - 1;
+          require(Math.abs(error) <= leeway, OFF_SHARE, lane + " by " + error);
         });
+  }
+
+  private void checkAllAreUsed(Map<String, Double> used) {
+    double all = used.values().stream().mapToDouble(part -> part).sum();
+    require(all >= 0.98, UNFUNDED, all + " of the slots are used");
   }
 
   /** Live peers hold all that is in reach: a deposit for each slot, and the rounds ahead. */
