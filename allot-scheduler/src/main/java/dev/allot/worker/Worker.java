@@ -399,15 +399,12 @@ public final class Worker {
             });
   }
 
-  /** A review finds that no task may run. Its peer may be in touch only if the lease had lapsed. */
-  public record Frozen(boolean leaseLapsed) {}
-
   /** Catches up with the view, the clock and the tasks' memory. */
   private void review() {
-    boolean lapsed = lease.lapsed();
+
     boolean lostTouch = !lease.inTouch();
     if (!lostTouch) {
-      if (lapsed) {
+      if (lease.lapsed()) {
         offers.delay.doubt();
         links.executions().stream()
             .filter(Execution::started)
@@ -425,9 +422,7 @@ public final class Worker {
                   ? "out of touch with the pool: tasks are frozen"
                   : "back in touch: tasks go on");
     }
-    if (frozen) {
-      context.trace().observe(context.self(), new Frozen(lapsed));
-    }
+
     sickness.review();
     preparations.discardOverdue();
     held.giveBackOverdue();

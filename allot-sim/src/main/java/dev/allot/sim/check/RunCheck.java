@@ -20,7 +20,6 @@ import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import dev.allot.view.PlannedStop;
-import dev.allot.worker.Worker;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.RunLog;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ public final class RunCheck implements Observer {
   private final Map<PeerId, Double> slotsInUse = new HashMap<>();
   private final Map<Machine, PeerId> changedInTurn = new HashMap<>();
   private final Map<Machine, Set<PeerId>> workersOfProcess = new HashMap<>();
-  private final Set<Machine> lapsedInTurn = new HashSet<>();
+
   private final Set<PeerId> crashed = new HashSet<>();
   private final Map<TaskStory.Run, Suspended> suspended = new LinkedHashMap<>();
   private final Map<PeerId, TaskWait> taskWaits = new HashMap<>();
@@ -71,10 +70,7 @@ public final class RunCheck implements Observer {
 
   @Override
   public void fact(Machine machine, PeerId peer, Record fact) {
-    if (fact instanceof Worker.Frozen(boolean leaseLapsed) && pool.host(machine.index()).ready()) {
-      SUSPENSION.require(leaseLapsed, "%s is in touch, and keeps its tasks frozen", machine);
-      lapsedInTurn.add(machine);
-    }
+
     Member self =
         fact instanceof MembershipFact.ViewInstalled(AgreedView view) ? view.member(peer) : null;
     if (self == null) {
@@ -187,8 +183,8 @@ public final class RunCheck implements Observer {
   @Override
   public void runSuspended(Machine machine, PeerId peer, String taskId, int attempt) {
     TaskStory.Run run = open(taskId, attempt);
-    // A lease that has lapsed had stopped the commands already, as it must.
-    boolean inTouch = pool.host(machine.index()).ready() && !lapsedInTurn.contains(machine);
+
+    boolean inTouch = pool.host(machine.index()).ready();
     SUSPENSION.require(
         run.maySuspend || !inTouch,
         "%s is in touch, and suspends %s against its wish",
@@ -286,7 +282,7 @@ public final class RunCheck implements Observer {
   /** Speeds add up only once a turn has set them all. */
   @Override
   public void turnEnded(Machine machine) {
-    lapsedInTurn.remove(machine);
+
     PeerId peer = changedInTurn.remove(machine);
     if (peer != null) {
       double inUse = requireNonNull(slotsInUse.get(peer));
@@ -360,7 +356,7 @@ public final class RunCheck implements Observer {
       }
     }
     changedInTurn.remove(machine);
-    lapsedInTurn.remove(machine);
+
     int before = suspended.size();
     suspended.values().removeIf(each -> each.machine().equals(machine));
     suspensionsCutShort += before - suspended.size();
