@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.env.Environment;
 import dev.allot.env.Notifier;
 import dev.allot.env.PeerConfig;
+import dev.allot.env.Release;
 import dev.allot.env.Runner;
 import dev.allot.exec.ProcessRunner;
 import dev.allot.exec.image.PeerImages;
@@ -25,6 +26,7 @@ import dev.allot.node.stream.RankLink;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
+import dev.allot.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -193,11 +196,13 @@ public final class Node implements AutoCloseable {
             channel ->
                 ExecSession.serve(
                     channel, (ticket, _, listener) -> runner.enter(ticket, null, listener)));
+    var level = new AtomicInteger(Release.OWN.highestLevel());
     network
         .streams()
         .serveMembersWith(
-            channel -> MemberDoor.serve(channel, runner::memberTickets, runner::enter));
-    runner.startFarRanksBy(RankLink.over(network.streams()::dialMember));
+            channel ->
+                MemberDoor.serve(channel, level.get(), runner::memberTickets, runner::enter));
+    runner.startFarRanksBy(RankLink.over(network.streams()::dialMember, level::get));
     network.listen();
     Peer peer =
         CompletableFuture.supplyAsync(
@@ -208,7 +213,11 @@ public final class Node implements AutoCloseable {
     Runnable endOfTurn =
         () -> {
           snapshot.refresh();
-          taskUserCheck.viewIs(peer.view());
+          View view = peer.view();
+          taskUserCheck.viewIs(view);
+          if (view != null) {
+            level.set(view.level());
+          }
         };
     loop.execute(() -> loop.closeEveryTurnWith(endOfTurn));
     loop.execute(() -> HeapTrimmer.start(loop));

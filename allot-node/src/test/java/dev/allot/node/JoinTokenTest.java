@@ -26,6 +26,8 @@ import dev.allot.node.desk.WorkerAuthority;
 import dev.allot.node.net.Relay;
 import dev.allot.node.net.TlsNetwork;
 import dev.allot.node.stream.MemberDoor;
+import dev.allot.node.stream.Splice;
+import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
 import dev.allot.node.tls.WorkerGrant;
@@ -48,6 +50,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("sweep")
 class JoinTokenTest extends JoinedPool {
@@ -101,7 +105,7 @@ class JoinTokenTest extends JoinedPool {
                 log)) {
       for (Address member : List.of(worker.listen(), second.listen())) {
         Channel channel = network.streams().dialMember(member).join();
-        assertThat(MemberDoor.knock(channel, "a guess"))
+        assertThat(MemberDoor.knock(channel, 8, "a guess"))
             .failsWithin(Duration.ofSeconds(30))
             .withThrowableThat()
             .withMessageContaining("no part of this task");
@@ -245,6 +249,58 @@ class JoinTokenTest extends JoinedPool {
     call("DELETE", "/v1/tokens/fleet", "");
     assertThatThrownBy(() -> stolen.call(new FileCall.ProbeStore()))
         .hasMessageContaining("revoked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7,7,false,true",
+    "8,7,false,true",
+    "7,8,false,false",
+    "8,8,false,true",
+    "7,7,true,true",
+    "8,8,true,false"
+  })
+  void noRelayGetsBetweenTwoMembersThatHaveThePoolKeyFromLevel8On(
+      int levelOfFirst, int levelOfMember, boolean relayed, boolean opens) throws Exception {
+    running(submit(LONG));
+    List<Identity> keys = PoolKey.load(folder.resolve("key")).identities();
+    Address first = freeAddress();
+    Address relay = freeAddress();
+    Address member = freeAddress();
+    try (var test = new TestLoop();
+        var ofFirst =
+            new TlsNetwork(test.loop, Wire.CODEC, new PeerTls(() -> keys), first, first, log);
+        var ofRelay =
+            new TlsNetwork(
+                test.loop,
+                Wire.CODEC,
+                new PeerTls(credentialIn(worker.data())),
+                relay,
+                relay,
+                log);
+        var ofMember =
+            new TlsNetwork(test.loop, Wire.CODEC, new PeerTls(() -> keys), member, member, log)) {
+      ofMember
+          .streams()
+          .serveMembersWith(
+              channel ->
+                  MemberDoor.serve(
+                      channel, levelOfMember, () -> List.of("ticket"), (_, _, _) -> null));
+      ofMember.listen();
+      Channel onward = ofRelay.streams().dialMember(member).join();
+      ofRelay
+          .streams()
+          .serveMembersWith(channel -> Splice.join(channel, onward, Duration.ofMinutes(1)));
+      ofRelay.listen();
+
+      Channel channel = ofFirst.streams().dialMember(relayed ? relay : member).join();
+
+      assertThat(
+              MemberDoor.knock(channel, levelOfFirst, "ticket")
+                  .handle((_, failure) -> failure == null))
+          .succeedsWithin(Duration.ofSeconds(30))
+          .isEqualTo(opens);
+    }
   }
 
   @Test

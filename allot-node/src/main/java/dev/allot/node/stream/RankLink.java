@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   private final Crew.Mate mate;
   private final EnteredCommand.Listener listener;
-  private final Function<Address, CompletableFuture<Channel>> dialer;
+  private final Function<Crew.Mate, CompletableFuture<Channel>> dialer;
   private final Ticker clock;
   private final long dialsUntilNanos;
   private final List<ExecFrame> unsent = new ArrayList<>();
@@ -62,7 +63,7 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
       Crew.Mate mate,
       EnteredCommand.Listener listener,
       Ticker clock,
-      Function<Address, CompletableFuture<Channel>> dialer) {
+      Function<Crew.Mate, CompletableFuture<Channel>> dialer) {
     this.mate = mate;
     this.listener = listener;
     this.dialer = dialer;
@@ -70,7 +71,14 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
     dialsUntilNanos = clock.read() + DIALS_FOR.toNanos();
   }
 
-  public static FarRank.Starter over(Function<Address, CompletableFuture<Channel>> dialer) {
+  public static FarRank.Starter over(
+      Function<Address, CompletableFuture<Channel>> dial, IntSupplier level) {
+    Function<Crew.Mate, CompletableFuture<Channel>> dialer =
+        mate ->
+            dial.apply(mate.address())
+                .thenCompose(
+                    dialed ->
+                        MemberDoor.knock(dialed, level.getAsInt(), requireNonNull(mate.ticket())));
     return (mate, rank, listener, clock) -> {
       var link = new RankLink(mate, listener, clock, dialer);
       link.sendInPieces(Kind.RANK, rank.encode());
@@ -83,8 +91,7 @@ public final class RankLink extends SimpleChannelInboundHandler<ByteBuf> impleme
   private void dial() {
     var _ =
         dialer
-            .apply(mate.address())
-            .thenCompose(dialed -> MemberDoor.knock(dialed, requireNonNull(mate.ticket())))
+            .apply(mate)
             .whenComplete(
                 (secured, failure) -> {
                   if (secured != null) {

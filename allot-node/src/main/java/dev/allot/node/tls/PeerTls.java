@@ -1,7 +1,5 @@
 package dev.allot.node.tls;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.allot.api.ExecFrame;
 import dev.allot.env.Credential;
 import io.netty.channel.Channel;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509TrustManager;
@@ -132,20 +131,13 @@ public final class PeerTls {
     return contextsFor(channel).members().newHandler(channel.alloc());
   }
 
-  /** The same text at both ends, unless somebody stands between them. */
-  public static String endsOf(Channel channel) throws CertificateException {
-    var own =
-        (X509Certificate)
-            channel
-                .pipeline()
-                .get(SslHandler.class)
-                .engine()
-                .getSession()
-                .getLocalCertificates()[0];
-    return Stream.of(own, certificateOf(channel))
-        .map(Identity::fingerprintOf)
-        .sorted()
-        .collect(joining(" "));
+  /** The client's fingerprint and the server's. A relay cannot make them the same at both ends. */
+  public static List<String> endsOf(Channel channel) throws CertificateException {
+    SSLEngine engine = channel.pipeline().get(SslHandler.class).engine();
+    var own = (X509Certificate) engine.getSession().getLocalCertificates()[0];
+    List<String> ends =
+        Stream.of(own, certificateOf(channel)).map(Identity::fingerprintOf).toList();
+    return engine.getUseClientMode() ? ends : ends.reversed();
   }
 
   /** It accepts any server, so the caller must look at {@link #certificateOf} before it speaks. */
