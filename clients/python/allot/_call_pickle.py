@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from allot import _annotations, _environment, _globals, _pickler, _program
-from allot._changed_modules import PLAIN, SetUp, refuse_changes
+from allot._changed_modules import PLAIN, SetUp, orders_to_check, refuse_changes
 from allot._comparison import Expected
 from allot._folder import identify_folder
 from allot._generators import Generators, Probe
@@ -75,10 +75,12 @@ def dumps(
     generators.take(bare[0])
     # In one pickle, the initializer and the function have the same globals.
     call = *bare, set_up.call
-    (pickler := _CallPickler(pieces := Pieces(), generators, arrays)).dump_call(call, classes)
+    (pickler := _CallPickler(pieces := Pieces(), generators, arrays, set_up)).dump_call(
+        call, classes
+    )
     arrays_overlap = arrays.plan()
     if (imported := pickler.imported_objects()) or arrays_overlap:
-        pickler = _CallPickler(pieces := Pieces(), generators, arrays)
+        pickler = _CallPickler(pieces := Pieces(), generators, arrays, set_up)
         pickler.dump_call(call, classes, imported)
     _environment.refuse_copy(pieces)
     if expected := refuse_changes(generators, pickler.modules, set_up):
@@ -215,8 +217,11 @@ def _after(first: object, value: object) -> object:
 
 
 class _CallPickler(_annotations.AnnotationsPickler):
-    def __init__(self, file: object, generators: Generators, arrays: SharedArrays) -> None:
+    def __init__(
+        self, file: object, generators: Generators, arrays: SharedArrays, set_up: SetUp
+    ) -> None:
         super().__init__(file)
+        self._set_up = set_up
         self.definitions: list[type] = []
         self.modules: set[str] = set()
         self.lists_subclasses = False
@@ -247,7 +252,11 @@ class _CallPickler(_annotations.AnnotationsPickler):
         locks = [_pickler.Step(type(each).setflags, each, False) for each in self._arrays.read_only]
         # The lists are complete by the time that their turn comes.
         rest = self.definitions, self.hooks, precision, self._generators.of_modules
-        self.dump((whole, *rest, *locks))
+        self.dump((whole, *rest, *locks, _Late(self._order_checks)))
+
+    def _order_checks(self) -> object:
+        orders = orders_to_check(self._generators, self._set_up)
+        return [_pickler.Step(_globals.check_order, *each) for each in orders]
 
     def imported_objects(self) -> list[tuple[Any, Home]]:
         """Those of the call that it has dumped, unless they have another way to travel."""
@@ -343,7 +352,7 @@ class _CallPickler(_annotations.AnnotationsPickler):
 
     def _note_globals(self, function: FunctionType, named: dict[str, Any]) -> None:
         for name, used in named.items():
-            self._generators.take(used)
+            self._generators.take_within(used, function.__code__)
             self._imported.note(used, name)
         cells = gc.get_referents(*function.__closure__ or ())
         for used in *cells, *gc.get_referents(function.__defaults__, function.__kwdefaults__):

@@ -13,6 +13,7 @@ from contextlib import suppress
 from importlib.util import resolve_name
 from typing import Any, NamedTuple
 
+from allot import _globals
 from allot._comparison import Expected, name_of, way_out
 from allot._generators import Generators
 from allot._imported import Home, namespace_of, nodes_of, own_modules
@@ -82,6 +83,34 @@ def refuse_changes(reach: Generators, named: Iterable[str], set_up: SetUp) -> Ex
                 leave_to_initializer(expected.changes, (other, (name,)), other, error)
                 expected.late_imports.append(module)
     return expected if expected.changes or expected.imports else None
+
+
+def orders_to_check(reach: Generators, set_up: SetUp) -> list[tuple[str, str, int, int]]:
+    """The tables of texts that a module may have made from a set, whose order differs by process.
+
+    Each comes with the checksums of `_globals.check_order`.
+    """
+    found = []
+    for module, name in sorted(set(_read_by(reach))):
+        table = namespace_of(module).get(name)
+        if not set_up.is_fresh(module) and _makes_sets(_file_of(module)):
+            texts = _globals.texts_in(table)
+            if len(texts) > 1:
+                found.append((module, name, *_checksums(texts)))
+    return found
+
+
+@functools.lru_cache(maxsize=64)
+def _checksums(texts: tuple[str, ...]) -> tuple[int, int]:
+    return _globals.checksum(sorted(texts)), _globals.checksum(texts)
+
+
+@functools.cache
+def _makes_sets(file: str) -> bool:
+    return any(
+        isinstance(node, ast.Set | ast.SetComp) or getattr(node, "id", "") in ("set", "frozenset")
+        for node in nodes_of(file)
+    )
 
 
 def _read_by(reach: Generators) -> Iterator[Home]:

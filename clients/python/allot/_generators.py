@@ -9,7 +9,9 @@ import os
 import random
 import sys
 import threading
-from types import CodeType, FunctionType, MethodType, ModuleType
+from argparse import Namespace
+from collections.abc import Iterator
+from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespace
 from typing import Any
 
 from allot import _globals, _pickler
@@ -22,6 +24,12 @@ _locks: dict[int, threading.Lock] = {}
 # A longer one is data, and searching it would slow every call.
 _LONGEST_TABLE = 1000
 _BY_TEXT = {"getattr", "hasattr", "vars", "__dict__", "eval"}
+_METHODS = FunctionType, classmethod
+_DEEPEST_FIELD = 4
+# Code, or the names in it.
+_Reader = CodeType | tuple[str, ...]
+# Each call's copy of a seed sequence has so many children to itself.
+_CHILDREN_OF_A_CALL = 2048
 
 
 class Generators:
@@ -43,17 +51,17 @@ class Generators:
         self._read_in_modules: set[int] = set()
         # The program's own, which the call may run.
         self.functions: list[FunctionType] = []
-        self._homes: dict[int, tuple[str, str]] = {}
+        self._homes: dict[int, tuple[str, ...]] = {}
         self._seen: set[tuple[int, tuple[str, ...]]] = set()
 
     def reduce(self, generator: object, protocol: int) -> Any:
         snapshot = self.snapshots[id(generator)]
         if home := self._homes.get(id(generator)):
-            return _globals.set_generator, (*home, snapshot)
+            return _globals.set_generator, (snapshot, *home)
         return snapshot.__reduce_ex__(protocol)
 
-    def take(self, used: Any, home: tuple[str, str] | None = None) -> None:
-        """`home` is the module and the name of a global that does not travel."""
+    def take(self, used: Any, home: tuple[str, ...] | None = None) -> None:
+        """`home` leads from a module's name to a global that does not travel, or to a part."""
         if self._is_sent:
             return
         # A proxy's `__class__`, which `isinstance` asks for, may raise.
@@ -70,6 +78,16 @@ class Generators:
         if home and id(value) not in self._homes:
             self._homes[id(value)] = home
             self.of_modules.append(value)
+
+    def take_within(self, used: Any, reader: _Reader, home: tuple[str, ...] | None = None) -> None:
+        """Takes those that the code names in a global too, as in `CFG.rng` or `RNGS["a"]`.
+
+        In `RNGS[i]`, each call has a generator of its own already.
+        """
+        self.take(used, home)
+        for path, part in _named_parts(used, reader, _DEEPEST_FIELD):
+            if _is_generator(part):
+                self.take(part, home and (*home, *path))
 
     def has_passed(self, value: object) -> bool:
         """Whether the code that it has followed may come by this global under another name."""
@@ -129,8 +147,8 @@ class Generators:
                 self._take_if_global(value)
             self.named.update((value.__name__, name) for name in names)
             namespace = vars(value) if names and is_own_module(value.__name__) else {}
-            if type(value) is FunctionType:
-                names, namespace = _names_in(value.__code__), value.__globals__
+            if code := type(value) is FunctionType and value.__code__:
+                names, namespace = _names_in(code), value.__globals__
             module = str(namespace.get("__name__"))
             if (is_own := is_own_module(module)) or module == "__main__":
                 if type(value) is FunctionType:
@@ -141,7 +159,7 @@ class Generators:
                     if is_own:
                         self.named.add((module, name))
                         self._read_in_modules.add(id(namespace[name]))
-                        self.take(namespace[name], (module, name))
+                        self.take_within(namespace[name], code or names, (module, name))
                     left.append((namespace[name], names))
                     if type(namespace[name]) is ModuleType:
                         self._modules_by_name[name] = namespace[name]
@@ -170,6 +188,37 @@ def _imported_inside(names: tuple[str, ...], namespace: dict[str, Any]) -> list[
     package = namespace.get("__package__")
     meant = [*names, *(f"{package}.{name}".rstrip(".") for name in names if package)]
     return [sys.modules[name] for name in meant if name in sys.modules and is_own_module(name)]
+
+
+def _named_parts(value: Any, reader: _Reader, depth: int) -> Iterator[tuple[tuple[str, ...], Any]]:
+    """Those of the program's own containers, with the fields and keys that lead to each."""
+    kind = value if issubclass(type(value), type) else type(value)
+    is_own = kind.__module__ == "__main__" or is_own_module(str(kind.__module__))
+    if not depth or not (is_own or type(value) in (dict, SimpleNamespace, Namespace)):
+        return
+    words = _words_in(reader) if isinstance(reader, CodeType) else reader
+    fields = dict(value) if type(value) is dict and len(value) <= _LONGEST_TABLE else {}
+    for base in reversed(kind.__mro__[:-1]) if is_own else ():
+        fields |= vars(base)
+    if kind is not value and kind.__dictoffset__:
+        fields |= object.__getattribute__(value, "__dict__")
+    # A method may name further fields.
+    methods = (
+        getattr(fields[w], "__func__", fields[w]) for w in words if type(fields.get(w)) in _METHODS
+    )
+    words += tuple(
+        w for each in methods if type(each) is FunctionType for w in _words_in(each.__code__)
+    )
+    for word in dict.fromkeys(filter(fields.__contains__, words)):
+        yield (word,), fields[word]
+        for path, part in _named_parts(fields[word], words, depth - 1):
+            yield (word, *path), part
+
+
+@functools.lru_cache(maxsize=4096)
+def _words_in(code: CodeType) -> tuple[str, ...]:
+    texts = (text for each in codes_in(code) for text in each.co_consts if type(text) is str)
+    return *_names_in(code), *texts, "__call__"
 
 
 def _code_behind(value: Any) -> list[object]:
@@ -215,7 +264,9 @@ def _handed_on(code: CodeType) -> set[str]:
 
 def _is_generator(value: object) -> bool:
     numpy = sys.modules.get("numpy.random")
-    kinds = (numpy.Generator, numpy.RandomState) if numpy else ()
+    names = "Generator", "RandomState", "BitGenerator", "SeedSequence"
+    kinds = [getattr(numpy, name) for name in names if hasattr(numpy, name)]
+    kinds.append(getattr(sys.modules.get("torch"), "Generator", random.Random))
     kind = type(value)
     return issubclass(kind, (random.Random, *kinds)) and not issubclass(kind, random.SystemRandom)
 
@@ -249,6 +300,14 @@ def _split_off(generator: Any) -> Any:
         spawner.state = snapshot.bit_generator.state
         snapshot = type(generator)(spawner)
         bits.state = type(bits)([*generator.bytes(32)]).state
+    elif hasattr(generator, "random_raw"):
+        generator.state = kind(generator.random_raw(4)).state
+    elif hasattr(generator, "n_children_spawned"):
+        first = 2**31 + generator.spawn(1)[0].spawn_key[-1] * _CHILDREN_OF_A_CALL
+        snapshot = kind(**generator.state | {"n_children_spawned": first})
+    elif hasattr(generator, "manual_seed"):
+        seed = sys.modules["torch"].randint(2**62, (), generator=generator, device=generator.device)
+        generator.manual_seed(int(seed))
     else:
         generator.seed([*generator.bytes(32)])
     return snapshot

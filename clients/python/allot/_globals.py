@@ -13,6 +13,7 @@ import operator
 import pickle
 import sys
 import weakref
+import zlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType
@@ -78,21 +79,45 @@ def left_behind(cause: str) -> object:
     return type("LeftBehind", (), {f"__{name}__": refuse for name in names})()
 
 
-def set_generator(module: str, name: str, given: Any) -> Any:
+def set_generator(given: Any, module: str, *path: str) -> Any:
     """In place, as the module may have handed its generator on while it was imported."""
     try:
-        namespace = vars(importlib.import_module(module))
+        found: Any = importlib.import_module(module)
+        for name in path:
+            owner = found
+            found = owner.get(name) if type(owner) is dict else getattr(owner, name, None)
     except (Exception, SystemExit):
         return given
-    found: Any = namespace.get(name)
     found = getattr(found, "func", found)
     found = getattr(found, "__self__", found)
     own, new = (getattr(each, "bit_generator", each) for each in (found, given))
-    if own is None or type(own) is not type(new):
-        namespace[name] = given
+    if type(own) is not type(new) or hasattr(own, "n_children_spawned"):
+        put: Any = operator.setitem if type(owner) is dict else setattr
+        put(owner, path[-1], given)
         return given
     own.__setstate__(new.__getstate__())
     return found
+
+
+def texts_in(table: Any) -> tuple[str, ...]:
+    """Empty unless it is a list, a tuple or a dict of texts."""
+    is_table = type(table) in (list, tuple, dict)
+    parts = (table, table.values()) if type(table) is dict else (table,) * is_table
+    return next((tuple(each) for each in parts if {*map(type, each)} == {str}), ())
+
+
+def checksum(texts: Any) -> int:
+    return zlib.crc32("\0".join(texts).encode(errors="surrogatepass"))
+
+
+def check_order(module: str, name: str, of_sorted: int, of_order: int) -> None:
+    """A module that the call imports only later is not looked at, as its import may need that."""
+    texts = texts_in(getattr(sys.modules.get(module), name, None))
+    if checksum(texts) != of_order and checksum(sorted(texts)) == of_sorted:
+        raise pickle.UnpicklingError(
+            f"{module}.{name} has another order on the peer, as a set has in each process; sort it,"
+            f" or, if the order does not count, give Executor(fresh_modules=[{module!r}])"
+        )
 
 
 def find(module: str, name: str) -> object:

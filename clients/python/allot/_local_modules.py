@@ -18,6 +18,8 @@ _LARGEST_DATA_FILE_BYTES = 1 << 20
 _DATA_BYTES_OF_PACKAGE = 16 << 20
 _LARGEST_PACKAGE_BYTES = 64 << 20
 _MOST_FILES_OF_PACKAGE = 5000
+_MOST_LEFT_BEHIND = 1000
+_LEFT_BEHIND = "too-large-to-travel"
 # A file system's clock ticks, so a file this new can change again and keep its stamp.
 _SETTLING_NS = 50_000_000
 
@@ -85,9 +87,15 @@ class _Package:
             if archive := next(filter(Path.is_file, top.parents), None):
                 self._unzip(archive, top)
                 continue
-            for file in _worth_sending(self._list(top), bool(spec.origin) * _DATA_BYTES_OF_PACKAGE):
+            chosen, left = _worth_sending(
+                self._list(top), bool(spec.origin) * _DATA_BYTES_OF_PACKAGE
+            )
+            for file in chosen:
                 inner = spec.name / file.relative_to(top)
                 on_disk.setdefault(inner.as_posix() + file.suffix * (file == top), file)
+            # A folder takes the place of each, so that a call which looks for it fails to read it.
+            for file in left:
+                self.files[(spec.name / file.relative_to(top) / _LEFT_BEHIND).as_posix()] = b""
         if not (on_disk or self.files):
             self._stamps.clear()
         for name, each in self._loaded.items() if on_disk else ():
@@ -152,20 +160,21 @@ def _is_too_large(count: int, size: int) -> bool:
     return size > _LARGEST_PACKAGE_BYTES or count > _MOST_FILES_OF_PACKAGE
 
 
-def _worth_sending(files: Iterator[Path], data_bytes: int) -> list[Path]:
-    """Nothing of a package so large that it must be a library."""
-    chosen, total = [], 0
+def _worth_sending(files: Iterator[Path], data_bytes: int) -> tuple[list[Path], list[Path]]:
+    """Also what stays behind. Nothing goes of a package so large that it must be a library."""
+    chosen, left, total, has_data = [], [], 0, bool(data_bytes)
     for file in files:
         size = max(file.stat().st_size, 4096)
         if not _is_code(file):
             if size > min(data_bytes, _LARGEST_DATA_FILE_BYTES):
+                left.append(file)
                 continue
             data_bytes -= size
         chosen.append(file)
         total += size
         if _is_too_large(len(chosen), total):
-            return []
-    return chosen
+            return [], []
+    return chosen, left[:_MOST_LEFT_BEHIND] if has_data else []
 
 
 @functools.lru_cache(maxsize=_MOST_FILES_OF_PACKAGE)

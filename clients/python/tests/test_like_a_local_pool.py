@@ -127,6 +127,32 @@ class LikeALocalPoolTest(ScriptTestCase):
         """
         self.assert_both_print("3 3 3 3 3 3 3", script)
 
+    def test_so_does_one_that_a_call_names_in_a_global(self) -> None:
+        text = """
+            import random, types, numpy.random as nr
+            CFG, RNGS = types.SimpleNamespace(rng=nr.default_rng(1)), {"a": random.Random(1)}
+            BITS, SEEDS, OWN = nr.PCG64(1), nr.SeedSequence(1), [random.Random(1)]
+            class Sim:
+                shared = random.Random(1)
+                def __init__(self): self.rng = random.Random(1)
+                def step(self): return self.rng.random()
+            SIM = Sim()
+            def a(_): return CFG.rng.random()
+            def b(_): return RNGS["a"].random()
+            def c(_): return Sim.shared.random()
+            def d(_): return SIM.step()
+            def e(_): return nr.Generator(BITS).random()
+            def f(_): return nr.default_rng(SEEDS.spawn(1)[0]).random()
+            def fixed(_): return nr.default_rng(SEEDS).random(), OWN[0].random()
+            DRAWS = a, b, c, d, e, f, fixed
+        """
+        script = f"""{text}
+            with new_pool() as pool:
+                draws = *DRAWS, *own_module("dice", {text!r}).DRAWS
+                print(*(len(set(pool.map(draw, range(3)))) for draw in draws))
+        """
+        self.assert_prints(" ".join("3333331" * 2), script, "allot")
+
     def test_a_change_by_the_scripts_name_for_an_object_is_refused(self) -> None:
         script = """
             own_module("model", '''

@@ -40,6 +40,21 @@ class OwnModulesTest(alike.ScriptTestCase):
         """
         self.assert_both_print("5 1234 5 1234", script)
 
+    def test_a_table_in_the_order_of_a_set_is_refused(self) -> None:
+        script = """
+            model = own_module("model", '''
+                LABELS = list({str(n) for n in range(50)})
+                SORTED, INDEX = sorted(LABELS), {text: n for n, text in enumerate(LABELS)}
+                def first(): return SORTED[0]
+                def label(): return LABELS[0]
+                def index(): return INDEX["0"]
+            ''')
+            with new_pool() as pool:
+                errors = [pool.submit(fn).exception() for fn in (model.label, model.index)]
+            print(call(model.first), *("has another order" in str(each) for each in errors))
+        """
+        self.assert_prints("0 True True", script, "allot")
+
     def test_imported_tables_keep_their_closures_and_keys(self) -> None:
         script = """
             import os
