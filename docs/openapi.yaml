@@ -1548,7 +1548,7 @@ components:
         image: {type: string, description: "The OCI image that it runs in: `HOST/NAME[:TAG][@DIGEST]`, or `oci:DIGEST[:TAG]` for a layout that its lane has stored as a set. A tag gets the digest that the job's earlier tasks have, or else the one that it has now."}
         mounts: {type: array, items: {type: string}, description: "Paths of its peer that it sees in its image, each as `SRC:DST` or `SRC:DST:ro`."}
         fork_server: {type: string, description: "Its program can stay on its peer, and fork later tasks that have this same text. fork-servers.md has the protocol."}
-        kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed at once, and the task still succeeds."}
+        kill_leftovers: {type: boolean, default: false, description: "Processes that outlive the main one are killed after a second, and the task still succeeds."}
         append: {type: boolean, default: false, description: "The files of `stdout` and `stderr` are appended to."}
         after: {type: array, items: {type: string}, description: "It starts once every task of these jobs has succeeded, and is cancelled if one does not."}
         after_any: {type: array, items: {type: string}, description: "It starts once these jobs have ended, in any way. Here and in `after`, a job's id will do if no job has that name."}

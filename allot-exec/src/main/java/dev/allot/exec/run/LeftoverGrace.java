@@ -27,11 +27,11 @@ final class LeftoverGrace {
 
   LeftoverGrace(Runner.Launch launch) {
     waived = launch.process().killsLeftovers();
-    graceMs = Math.max(LEAST_MS, launch.policy().graceMsOrDefault());
+    graceMs = waived ? LEAST_MS : Math.max(LEAST_MS, launch.policy().graceMsOrDefault());
     leftNanos = TimeUnit.MILLISECONDS.toNanos(graceMs);
   }
 
-  /** Whether the task asked that they be killed at once, with no blame. */
+  /** Whether the task asked that they be killed after that moment, with no blame. */
   boolean waived() {
     return waived;
   }
@@ -64,12 +64,12 @@ final class LeftoverGrace {
   }
 
   boolean isOver() {
-    return waived || overdue != null;
+    return overdue != null;
   }
 
   /** Null unless it has expired. */
   @Nullable String reason(int mainCode) {
-    return overdue == null
+    return waived || overdue == null
         ? null
         : "its main process exited with %d, but others%s outlasted its grace period of %s and were killed; wait for them, or give a longer --grace or --kill-leftovers"
             .formatted(

@@ -228,8 +228,7 @@ final class Supervision {
         limits.end();
       }
       if (spawn.mainEnded()) {
-        long lifeNanos = terminated || !grace.waived() ? spawn.wholeLifeNanos() : spawn.lifeNanos();
-        cpu.end(times.end(lifeNanos + enteredNanos), desired.speed());
+        cpu.end(times.end(spawn.wholeLifeNanos() + enteredNanos), desired.speed());
       }
       if (spawn.served()) {
         if (everThawed) {
