@@ -16,4 +16,20 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The launcher needs the same code as a job's script. -->
+      <resource>
+        <directory>../packaging/lib</directory>
+        <includes>
+          <include>undo-bash-env.sh</include>
+        </includes>
+        <targetPath>dev/allot/slurm/submit</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,8 +1,8 @@
-# The resident JVM shared limits that each command had alone (client-3 and client-4 of 0.9.0)
+# The resident JVM shared limits that each command had alone (client-3, client-4 and caller-18 of 0.9.0)
 
-A model tester of clients found both.
+Model testers of clients found these.
 
-**How it showed.** Under `ulimit -v` of 4 GiB, the resident died in mid-command. Under `ulimit -n 1024`, beside some 300 `sbatch --wait`, each further command stalled for 10 s.
+**How it showed.** Under `ulimit -v` of 4 GiB, the resident died in mid-command. Under `ulimit -n 1024`, beside some 300 `sbatch --wait`, each further command stalled for 10 s. Under `ulimit -t`, 200 such waits used up its CPU time, and all failed.
 
 **Cause.** It reserves a larger heap than a command does, and admitted any number of calls.
 

@@ -16,13 +16,13 @@ public final class SlurmShims {
   private static final String MARK = "# Written by `allot slurm install`.";
 
   /** Only bash passes on exported functions, such as {@code module}. */
-  private static String head(Path folder) {
-    return """
-      #!/bin/bash
+  private static String head(Path folder) throws IOException {
+    return JobShell.head()
+        + """
       %s
       export %s=%s
       """
-        .formatted(MARK, SlurmCaller.SHIMS_VARIABLE, ShellText.quoted(folder.toString()));
+            .formatted(MARK, SlurmCaller.SHIMS_VARIABLE, ShellText.quoted(folder.toString()));
   }
 
   /** Inside a job, no Java starts. If a script has cleared its variables, an ancestor has them. */

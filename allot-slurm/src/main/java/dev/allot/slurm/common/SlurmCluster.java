@@ -1,13 +1,21 @@
 package dev.allot.slurm.common;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.TaskSignal;
+import dev.allot.api.Times;
 import dev.allot.client.AllotClient;
+import dev.allot.client.process.CallingProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,7 +33,23 @@ public final class SlurmCluster {
 
   /** The lanes to which the caller may submit. */
   public static List<String> accounts(AllotClient client) {
-    return leaves("", client.lanes().lanes()).sorted().toList();
+    return accounts(client.lanes());
+  }
+
+  public static List<String> accounts(Lanes lanes) {
+    return leaves("", lanes.lanes()).sorted().toList();
+  }
+
+  /** The lane's own, or that of the nearest group above it. */
+  public static Optional<Duration> timeLimitOf(String lane, Lanes lanes) {
+    Optional<Duration> limit = Optional.empty();
+    Map<String, Lanes.Node> nodes = lanes.lanes();
+    for (String name : lane.split("/", -1)) {
+      Lanes.Node node = requireNonNull(nodes.get(name));
+      limit = node.timeLimit() == null ? limit : Optional.ofNullable(Times.parse(node.timeLimit()));
+      nodes = node.isLeaf() ? Map.of() : node.children();
+    }
+    return limit;
   }
 
   private static Stream<String> leaves(String prefix, Map<String, Lanes.Node> nodes) {
@@ -98,11 +122,32 @@ public final class SlurmCluster {
   }
 
   public static List<String> users(SlurmOptions options, SlurmCaller caller) {
-    if (options.has("me")
-        && options.list("user").stream().anyMatch(user -> !user.equals(caller.user()))) {
+    List<String> named = options.list("user").stream().map(user -> nameOf(user, caller)).toList();
+    if (options.has("me") && named.stream().anyMatch(user -> !user.equals(caller.user()))) {
       throw new SlurmError("--me and --user name different users");
     }
-    return options.has("me") ? List.of(caller.user()) : options.list("user");
+    return options.has("me") ? List.of(caller.user()) : named;
+  }
+
+  /**
+   * Jobs bear only their user's name, so the only number that can stand for one is the caller's.
+   */
+  private static String nameOf(String user, SlurmCaller caller) {
+    if (!user.matches("\\d+") || user.equals(caller.user())) {
+      return user;
+    }
+    if (!user.equals(callersUid())) {
+      throw SlurmError.unsupported("another user's number, " + user + ",", "give the user's name");
+    }
+    return caller.user();
+  }
+
+  private static String callersUid() {
+    try {
+      return Files.getAttribute(CallingProcess.current().proc(), "unix:uid").toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The options by which squeue, sacct and scancel choose jobs. */

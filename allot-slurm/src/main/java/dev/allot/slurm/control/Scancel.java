@@ -3,6 +3,7 @@ package dev.allot.slurm.control;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.TaskSignal;
+import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmError;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -115,6 +117,52 @@ public final class Scancel implements SlurmProgram {
       return forEach(
           ids, id -> pool.record(id.job()).ifPresent(job -> cancelJob(job.lane(), job.job())));
     }
+    if (!statesIn(options).equals(Set.of(SlurmState.PENDING))) {
+      return cancel(options, ids, whole, pool);
+    }
+    List<SlurmJob> waiting = find(options, ids, pool.folding(true));
+    List<SlurmJobId> meant =
+        ids.isEmpty()
+            ? waiting.stream().map(job -> new SlurmJobId(job.job(), Set.of())).distinct().toList()
+            : ids;
+    return waiting.isEmpty()
+        ? 0
+        : holding(waiting, pool, () -> cancel(options, meant, whole, pool));
+  }
+
+  /** A cancel also ends what has started since it was listed, so nothing may start meanwhile. */
+  private int holding(List<SlurmJob> waiting, SlurmJobs pool, IntSupplier work) {
+    Queue<Job> held = new ConcurrentLinkedQueue<>();
+    IntSupplier release =
+        () -> forEach(List.copyOf(held), job -> caller.client().releaseJob(job.lane(), job.job()));
+    var onSignal =
+        new Thread(
+            () -> {
+              var _ = release.getAsInt();
+            });
+    CallingProcess.current().addExitHook(onSignal);
+    int exitCode = 0;
+    try {
+      exitCode =
+          forEach(
+              waiting.stream().map(SlurmJob::job).distinct().toList(),
+              id ->
+                  pool.record(id)
+                      .filter(job -> job.held() == 0)
+                      .ifPresent(
+                          job -> {
+                            held.add(job);
+                            var _ = caller.client().holdJob(job.lane(), job.job());
+                          }));
+      exitCode = exitCode == 0 ? work.getAsInt() : exitCode;
+    } finally {
+      exitCode = Math.max(exitCode, release.getAsInt());
+      var _ = CallingProcess.current().removeExitHook(onSignal);
+    }
+    return exitCode;
+  }
+
+  private int cancel(SlurmOptions options, List<SlurmJobId> ids, Set<Long> whole, SlurmJobs pool) {
     // These two tell an array's elements apart. Otherwise one call cancels them all.
     boolean byElement = options.has("state") || options.has("nodelist");
     Predicate<SlurmJob> withItsJob =
@@ -182,11 +230,16 @@ public final class Scancel implements SlurmProgram {
     }
   }
 
-  private List<SlurmJob> find(SlurmOptions options, List<SlurmJobId> ids, SlurmJobs pool) {
+  private static Set<SlurmState> statesIn(SlurmOptions options) {
     Set<SlurmState> states = SlurmState.unfinished();
     if (options.has("state")) {
       states.retainAll(SlurmState.parse(options.list("state")));
     }
+    return states;
+  }
+
+  private List<SlurmJob> find(SlurmOptions options, List<SlurmJobId> ids, SlurmJobs pool) {
+    Set<SlurmState> states = statesIn(options);
     Predicate<SlurmJob> wanted =
         SlurmCluster.jobFilter(options.only(each -> !each.name().equals("name")), caller)
             .and(job -> options.value("name").map(job.name()::equals).orElse(true))

@@ -166,14 +166,16 @@ public final class Scontrol implements SlurmProgram {
     if (jobs.isEmpty()) {
       throw invalid(id);
     }
-    if (jobs.stream().allMatch(job -> job.state().hasEnded())) {
-      throw new SlurmError(
-          "Job has already finished for job %s; `allot job rerun %s` runs it again under a new id"
-              .formatted(id, jobs.getFirst().poolName()));
-    }
     jobs.stream()
         .filter(job -> job.state().isOnAPeer())
         .forEach(job -> caller.client().requeue(job.task()));
+    List<SlurmJob> ended = jobs.stream().filter(job -> job.state().hasEnded()).toList();
+    if (!ended.isEmpty()) {
+      String which = ended.size() == jobs.size() ? id.toString() : ended.getFirst().id();
+      throw new SlurmError(
+          "Job has already finished for job %s; `allot job rerun %s` runs it again under a new id"
+              .formatted(which, jobs.getFirst().poolName()));
+    }
   }
 
   private static SlurmError invalid(SlurmJobId id) {

@@ -15,6 +15,7 @@ import dev.allot.slurm.common.SlurmState;
 import dev.allot.slurm.common.SlurmSyntax;
 import dev.allot.slurm.common.SlurmTag;
 import dev.allot.slurm.common.SlurmTimes;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -160,19 +161,35 @@ public final class Sacct implements SlurmProgram {
             .map(Sacct::momentMs)
             .orElseGet(() -> byId ? 0 : momentMs("today"));
     long toMs = options.value("endtime").map(Sacct::momentMs).orElse(Long.MAX_VALUE);
+    boolean looksBack = options.has("state") && options.has("endtime");
     Predicate<SlurmJob> wanted =
         SlurmCluster.jobFilter(options, caller)
             .and(job -> anyone || job.user().equals(caller.user()))
-            .and(job -> states.contains(job.state()))
+            .and(
+                job ->
+                    looksBack
+                        ? states.stream().anyMatch(state -> wasIn(job, state, fromMs, toMs))
+                        : states.contains(job.state()))
             .and(
                 job ->
                     job.submittedAtMs() <= toMs
                         && requireNonNullElse(job.endedAtMs(), fromMs) >= fromMs);
     var pool =
-        new SlurmJobs(caller.client(), anyone ? options.list("user") : List.of(caller.user()));
+        new SlurmJobs(
+            caller.client(), anyone ? SlurmCluster.users(options, caller) : List.of(caller.user()));
     return byId
         ? pool.withIds(choice.jobs()).stream().filter(wanted).toList()
-        : pool.inStates(states, fromMs, wanted);
+        : pool.inStates(looksBack ? EnumSet.allOf(SlurmState.class) : states, fromMs, wanted);
+  }
+
+  /** Whether it was in that state at some time of a period in which it lived. */
+  private static boolean wasIn(SlurmJob job, SlurmState state, long fromMs, long toMs) {
+    long startedAtMs = requireNonNullElse(job.startedAtMs(), Long.MAX_VALUE);
+    return switch (state) {
+      case PENDING -> startedAtMs >= fromMs;
+      case RUNNING -> startedAtMs <= toMs;
+      default -> job.state() == state && requireNonNullElse(job.endedAtMs(), toMs) <= toMs;
+    };
   }
 
   private static long momentMs(String text) {

@@ -58,7 +58,9 @@ final class ExportOption {
                   (all && !OF_OUTER_JOB.matcher(name).matches())
                       || entries.contains(name)
                       || ALWAYS_PASSED.contains(name);
-              if (!wanted || NOT_PASSED.matcher(name).matches()) {
+              if (!wanted
+                  || NOT_PASSED.matcher(name).matches()
+                  || value.equals(StepPlan.BARS_TO_MPI.get(name))) {
                 return;
               }
               if ((name + value).contains("\uFFFD")) {

@@ -29,6 +29,11 @@ public final class JobShell {
 
   private JobShell() {}
 
+  /** How each script begins that passes its variables on. */
+  public static String head() throws IOException {
+    return "#!/bin/bash\n" + resource("undo-bash-env.sh");
+  }
+
   /** Sets the variables of the job. {@code elementId} is the code that numbers an element. */
   static String prologue(SlurmCaller caller, String elementId, @Nullable String temporaryFolder)
       throws IOException {
@@ -37,7 +42,7 @@ public final class JobShell {
             .filter(line -> line.startsWith("Umask:"))
             .map(line -> line.replace("Umask:", "umask") + "\n")
             .collect(joining());
-    return "#!/bin/bash\n"
+    return head()
         + elementId
         + umaskOf(caller).orElse(umask)
         + resource("job.sh")
@@ -64,7 +69,7 @@ public final class JobShell {
   public static Map<String, String> commandsOfATask() throws IOException {
     return Map.of(
         "srun",
-        "#!/bin/bash\n" + srun() + "allot_srun \"$@\"\n",
+        head() + srun() + "allot_srun \"$@\"\n",
         "scontrol",
         "#!/bin/bash\n" + resource("hostnames.sh"));
   }

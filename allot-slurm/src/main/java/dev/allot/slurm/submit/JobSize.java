@@ -158,6 +158,19 @@ record JobSize(
     }
   }
 
+  /** 0 unless {@code --mem-per-cpu} counts. */
+  static int memoryOfCpuMb(SlurmOptions options) {
+    return options
+        .lastOf("mem", "mem-per-cpu", "mem-per-gpu")
+        .filter(memory -> memory.name().equals("mem-per-cpu"))
+        .map(JobSize::megabytes)
+        .orElse(0);
+  }
+
+  JobSize withMemoryMb(long mb) {
+    return new JobSize(machines, tasks, cpus, bounded(mb, 0), exclusive, devices, models);
+  }
+
   /** The pool names its own, lower limits. */
   private static int bounded(long number, int least) {
     return Math.clamp(number, least, Integer.MAX_VALUE);

@@ -83,7 +83,7 @@ record JobVisit(SlurmCaller caller, SlurmOptions options, SlurmJob job) {
     variables.keySet().removeIf(name -> name.matches(OF_THE_JOB));
     caller.variable("TERM").ifPresent(name -> variables.putIfAbsent("TERM", name));
     variables.put(
-        CODE_VARIABLE, "unset " + CODE_VARIABLE + "\n" + prologue + JobShell.srun() + code);
+        CODE_VARIABLE, prologue + "unset " + CODE_VARIABLE + "\n" + JobShell.srun() + code);
     List<String> words =
         new ArrayList<>(List.of("/bin/bash", "-c", "eval \"$" + CODE_VARIABLE + "\"", "srun"));
     job.indexes().forEach(index -> words.add(index.toString()));

@@ -93,7 +93,7 @@ record NodeChoice(String partition, List<String> labels, Set<String> hosts, Set<
     return List.copyOf(labels);
   }
 
-  private boolean allows(Peers.Peer peer) {
+  boolean allows(Peers.Peer peer) {
     return peer.labels().containsAll(labels)
         && (hosts.isEmpty() || hosts.contains(peer.host()))
         && excluded.stream().noneMatch(name -> HostNames.mayBeAlike(name, peer.host()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.allot.api.ArrayIndexes;
+import dev.allot.api.Lanes;
 import dev.allot.api.Peers;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -89,7 +91,8 @@ final class SlurmSubmission {
    */
   Supplier<List<TaskRequest>> tasks(String code, List<String> arguments, byte[] input)
       throws IOException {
-    String lane = account();
+    Lanes lanes = caller.client().lanes();
+    String lane = account(SlurmCluster.accounts(lanes));
     NodeChoice nodes = chooseNodes();
     String folder = caller.folder().resolve(options.value("chdir").orElse("")).toString();
     boolean requeues =
@@ -104,6 +107,10 @@ final class SlurmSubmission {
             caller, array.isEmpty() ? "" : ElementIds.inShell(ids), variables.remove("TMPDIR"));
     setVariables(lane, nodes);
     setTags(folder, nodes);
+    // With no limit of its own, it is shown with the one at which its lane will stop it.
+    SlurmCluster.timeLimitOf(lane, lanes)
+        .filter(_ -> minutes == 0)
+        .ifPresent(limit -> tag(SlurmTag.MINUTES, Math.ceilDiv(limit.toMillis(), 60_000)));
     TaskRequest.Builder task =
         TaskRequest.builder(lane)
             .script(prologue + CallersLimits.inShell(options, caller) + code)
@@ -160,6 +167,24 @@ final class SlurmSubmission {
               .findFirst()
               .orElse(size);
     }
+    NodeChoice nodes = NodeChoice.of(options, size, caller.client());
+    int eachMb = JobSize.memoryOfCpuMb(options);
+    if (!size.exclusive() || eachMb == 0) {
+      return nodes;
+    }
+    // It gets all of a machine's CPUs, so it needs the memory of the largest that it may get.
+    List<Peers.Peer> peers =
+        caller.client().peers().withGone().stream()
+            .filter(peer -> nodes.allows(peer) && size.fits(peer))
+            .toList();
+    size =
+        peers.stream()
+            .map(peer -> size.withMemoryMb((long) eachMb * peer.slots()))
+            .sorted(Comparator.comparingInt(JobSize::memoryMb).reversed())
+            .reduce(
+                (large, small) ->
+                    peers.stream().filter(large::fits).count() >= size.machines() ? large : small)
+            .orElse(size);
     return NodeChoice.of(options, size, caller.client());
   }
 
@@ -177,8 +202,7 @@ final class SlurmSubmission {
         + Long.toUnsignedString(new SecureRandom().nextLong(), Character.MAX_RADIX);
   }
 
-  private String account() {
-    List<String> lanes = SlurmCluster.accounts(caller.client());
+  private String account(List<String> lanes) {
     String asked = options.value("account").orElse("");
     String meant =
         asked.isEmpty() && lanes.size() == 1 ? lanes.getFirst() : SlurmCluster.laneOf(asked, lanes);
@@ -241,7 +265,7 @@ final class SlurmSubmission {
               switch (memory.name()) {
                 case "mem-per-cpu" ->
                     variables.put(
-                        "SLURM_MEM_PER_CPU", Integer.toString(size.memoryMb() / size.cpus()));
+                        "SLURM_MEM_PER_CPU", Integer.toString(JobSize.memoryOfCpuMb(options)));
                 case "mem-per-gpu" ->
                     variables.put(
                         "SLURM_MEM_PER_GPU", Integer.toString(size.memoryMb() / size.gpus()));

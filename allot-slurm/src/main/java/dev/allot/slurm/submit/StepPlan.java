@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 /** What a step's options mean for its ranks. Each character of a text here is one byte. */
 public final class StepPlan {
   private static final String VISIBLE = "CUDA_VISIBLE_DEVICES";
+  private static final String NO_COMPONENT = "use-mpirun-alone-or-give-srun--mpi=none";
+
+  /** These make MPICH and Open MPI fail to start, in a program that loads one of them late. */
+  static final Map<String, String> BARS_TO_MPI =
+      Map.of("PMI_FD", "999999", "OMPI_MCA_pml", NO_COMPONENT, "OMPI_MCA_op", NO_COMPONENT);
+
   private static final int MOST_RANKS = 1024;
 
   /**
@@ -102,7 +108,8 @@ public final class StepPlan {
     stdout = JobShell.file(options, "output");
     stderr = JobShell.file(options, "error");
     String code =
-        settings
+        JobShell.head()
+            + settings
             + "CDPATH= cd -- %s || exit\n".formatted(ShellText.quoted(folder))
             + JobShell.input(options)
             + JobShell.resource("rank.sh");
@@ -263,10 +270,7 @@ public final class StepPlan {
     own.put("SLURM_PROCID", "" + rank);
     own.put("SLURM_LOCALID", "" + local);
     if (barsMpi()) {
-      // These make MPICH and Open MPI fail to start, in a program that loads one of them late.
-      own.put("PMI_FD", "999999");
-      List.of("OMPI_MCA_pml", "OMPI_MCA_op")
-          .forEach(name -> own.put(name, "use-mpirun-alone-or-give-srun--mpi=none"));
+      own.putAll(BARS_TO_MPI);
     }
     if (!onOwnTerminal() && (size.gpus() > 0 || asksForNoGpus())) {
       own.put(VISIBLE, String.join(",", gpusOf(local, gpus)));
