@@ -65,7 +65,10 @@ public final class BackupFile implements Closeable {
   private final Semaphore heap = new Semaphore(MOST_BYTES_AT_ONCE, true);
   private long objects;
 
-  /** The shards are in order. Entries that it does not name are tries that were given up. */
+  /**
+   * The shards are in order. Entries that it does not name are earlier releases' tries that were
+   * given up.
+   */
   record Manifest(BackupHead head, List<Part> shards, @Nullable Place files, @Nullable Gap gap) {}
 
   /**

@@ -169,15 +169,11 @@ public final class PoolBackups {
     BackupHead first = head();
     var zip = new ZipOutputStream(new BufferedOutputStream(out, 1 << 16));
     zip.setLevel(Deflater.BEST_SPEED);
-    List<BackupFile.Part> parts = new ArrayList<>();
     try (var objects = new ObjectSaver(failover, folder != null ? folder : sinkOf(zip), scratch);
-        ExecutorService fetcher = Executors.newSingleThreadExecutor();
         BackupLease _ =
             withFiles && first.hasFileStore() != null ? new BackupLease(failover) : null) {
-      var saver = new ShardSaver(failover, first.pool(), zip, fetcher, withFiles ? objects : null);
-      for (int shard = 1; shard < first.shards(); shard++) {
-        parts.add(saver.save(shard, () -> true));
-      }
+      var saver = new ShardSaver(failover, first.pool(), zip, scratch, withFiles ? objects : null);
+      List<BackupFile.Part> parts = saver.saveOthers(first.shards());
       // A backup is as old as its oldest part.
       BackupHead head =
           saveAuditShard(saver, first.pool(), parts::addFirst).takenAt(first.takenAtMs());

@@ -6,22 +6,36 @@ import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupObject;
 import dev.allot.api.BackupPage;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Copies shards' snapshots into a {@link BackupFile}. */
+/**
+ * Copies shards' snapshots into a {@link BackupFile}. Each page waits for its shard's owner, so
+ * several shards are read side by side, each into a file of its own.
+ */
 final class ShardSaver {
   private static final int TRIES_PER_SHARD = 10;
+  private static final int SHARDS_AT_ONCE = 8;
 
   private final Failover failover;
   private final String pool;
   private final ZipOutputStream zip;
-  private final ExecutorService fetcher;
+  private final Path scratch;
   private final @Nullable ObjectSaver objects;
 
   /** With no {@code objects}, it does not ask for their names. */
@@ -29,25 +43,48 @@ final class ShardSaver {
       Failover failover,
       String pool,
       ZipOutputStream zip,
-      ExecutorService fetcher,
+      Path scratch,
       @Nullable ObjectSaver objects) {
     this.failover = failover;
     this.pool = pool;
     this.zip = zip;
-    this.fetcher = fetcher;
+    this.scratch = scratch;
     this.objects = objects;
+  }
+
+  /** Saves all but shard 0, and returns their parts in order. */
+  List<BackupFile.Part> saveOthers(int shards) throws IOException {
+    List<BackupFile.Part> parts = new ArrayList<>();
+    try (ExecutorService readers = Executors.newFixedThreadPool(SHARDS_AT_ONCE)) {
+      try {
+        var ended = new ExecutorCompletionService<BackupFile.Part>(readers);
+        List<Future<BackupFile.Part>> reads =
+            IntStream.range(1, shards)
+                .mapToObj(shard -> ended.submit(() -> save(shard, () -> true)))
+                .toList();
+        for (int i = 0; i < reads.size(); i++) {
+          // The first failure ends them all.
+          var _ = PoolBackups.await(ended.take());
+        }
+        reads.forEach(read -> parts.add(read.resultNow()));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      } finally {
+        readers.shutdownNow();
+      }
+    }
+    return parts;
   }
 
   /** It begins again if the snapshot is lost, or is not fit to keep once it has been read. */
   BackupFile.Part save(int shard, BooleanSupplier fit) throws IOException {
     Call read = Call.get("/v1/backup/" + pool + "/shards/" + shard);
     for (int attempt = 1; attempt <= TRIES_PER_SHARD; attempt++) {
-      String entry = "shard-" + shard + "." + attempt;
-      zip.putNextEntry(new ZipEntry(entry));
-      try {
-        int pages = copyPages(read);
+      try (FileChannel copy = SyncedFiles.unnamedIn(scratch)) {
+        int pages = copyPages(read, Channels.newOutputStream(copy));
         if (fit.getAsBoolean()) {
-          return new BackupFile.Part(entry, pages);
+          return new BackupFile.Part(keep("shard-" + shard, copy), pages);
         }
       } catch (ApiException e) {
         if (e.error().code() != ApiError.Code.CURSOR_EXPIRED || attempt == TRIES_PER_SHARD) {
@@ -60,24 +97,27 @@ final class ShardSaver {
         "the pool's configuration changes too fast to be saved; try again");
   }
 
-  /** Fetches each page while it compresses the one before. */
-  private int copyPages(Call read) throws IOException {
-    BackupPage page = fetch(read);
+  private synchronized String keep(String entry, FileChannel copy) throws IOException {
+    zip.putNextEntry(new ZipEntry(entry));
+    Channels.newInputStream(copy.position(0)).transferTo(zip);
+    return entry;
+  }
+
+  private int copyPages(Call read, OutputStream out) throws IOException {
+    String after = null;
     for (int pages = 1; ; pages++) {
-      String after = page.next();
-      Future<BackupPage> next =
-          after == null ? null : fetcher.submit(() -> fetch(read.with("after", after)));
-      zip.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
-      zip.write(page.rows());
+      BackupPage page = fetch(read.with("after", after));
+      out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
+      out.write(page.rows());
       if (objects != null && page.objects() != null) {
         for (BackupObject object : page.objects()) {
           objects.add(object);
         }
       }
-      if (next == null) {
+      after = page.next();
+      if (after == null) {
         return pages;
       }
-      page = PoolBackups.await(next);
     }
   }
 

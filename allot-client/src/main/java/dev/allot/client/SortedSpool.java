@@ -11,9 +11,7 @@ import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -48,12 +46,7 @@ final class SortedSpool implements Closeable {
   private final List<Long> bounds = new ArrayList<>(List.of(0L));
 
   SortedSpool(Path folder) throws IOException {
-    file =
-        FileChannel.open(
-            Files.createTempFile(folder, "allot-", ".spool"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
+    file = SyncedFiles.unnamedIn(folder);
   }
 
   synchronized void add(String line) throws IOException {

@@ -55,6 +55,15 @@ final class SyncedFiles {
     }
   }
 
+  /** For scratch. It is gone when it is closed, or when the process ends in any way. */
+  static FileChannel unnamedIn(Path folder) throws IOException {
+    return FileChannel.open(
+        Files.createTempFile(folder, "allot-", ".spool"),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
   static void makeFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = requireNonNull(folder.toAbsolutePath().getParent());
