@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from allot import AllotError, Client, TaskRequest
+from allot import AllotError, Client, TaskRequest, _backup_files
 from allot._transport import Transport
 from tests.local_pool import LAUNCHER
 
@@ -138,6 +138,43 @@ class BackupFilesTest(unittest.TestCase):
             pool = self.restore(backup)
             self.assertEqual(self.allot("logs", printer), PRINTED)
             self.assertEqual(self.allot("logs", "--follow", waiting.id), "sent\nmapped\n")
+
+    def test_a_restore_may_be_interrupted_at_each_call_for_files(self) -> None:
+        pool = self.found()
+        texts = [b"%d\n" % n * (1 if n else 20_000) for n in range(4)]
+        sets = [pool.files("a").send_as({"input": text}) for text in texts]
+        waiting = pool.submit(
+            [TaskRequest("a", ["cat", "input"], send=[each], needs=["restored"]) for each in sets]
+        )
+        pool.backup(self.folder / "pool.backup")
+        self.destroy()
+        self.start("--label", "restored")
+        self.allot("restore", "pool.backup", "--key", "key", "--without-files")
+        self.allot("resume", "--yes")
+        pool, send = self.client(), _backup_files._send
+        with zipfile.ZipFile(self.folder / "pool.backup") as archive:
+            original = json.loads(archive.read("manifest.json"))["head"]["pool"]
+            listed = [line.split()[::-1] for line in archive.read("objects.txt").decode().splitlines()]
+            data = {digest: archive.read(_backup_files.name_of(digest)) for _, digest in listed}
+        seen: set[tuple[str, str]] = set()
+
+        def once_more(transport: Transport, method: str, target: str, body: bytes | None) -> Any:
+            if (method, target) not in seen:
+                seen.add((method, target))
+                raise InterruptedError
+            return send(transport, method, target, body)
+
+        for _ in range(len(listed) + 3):
+            with mock.patch.object(_backup_files, "_send", once_more), contextlib.suppress(InterruptedError):
+                objects = [(key, digest) for key, digest in listed]
+                _backup_files.restore(pool._transport, original, objects, data.__getitem__)
+                break
+            # Peers look at the store once a second.
+            time.sleep(1.5)
+
+        for task, text in zip(waiting, texts, strict=True):
+            assert task.id
+            self.assertEqual(self.allot("logs", "--follow", task.id), text.decode())
 
     def test_output_that_only_a_peer_has_is_saved(self) -> None:
         printer = self.found(store=False).run(TaskRequest("a", ["seq", "300000"])).id
