@@ -266,9 +266,11 @@ def restore(
     try:
         # It takes an empty store, even if the backup has no objects.
         missing([])
-        for part in _batches(objects, _KEYS_AT_ONCE):
-            lacking = _in_parallel(missing, _batches(part, _COMPARED_PER_CALL))
-            _in_parallel(put, itertools.chain.from_iterable(lacking))
+        # Or a sweep could delete the old pieces that were found there, before their set is back.
+        with lease(transport):
+            for part in _batches(objects, _KEYS_AT_ONCE):
+                lacking = _in_parallel(missing, _batches(part, _COMPARED_PER_CALL))
+                _in_parallel(put, itertools.chain.from_iterable(lacking))
         _send(transport, "POST", f"{_OBJECTS}/filled", json.dumps({"pool": pool}).encode())
     except AllotError as error:
         if error.code == "conflict":

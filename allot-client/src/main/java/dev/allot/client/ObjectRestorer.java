@@ -43,7 +43,10 @@ final class ObjectRestorer {
   long restore(boolean skipsLost) throws IOException {
     // It takes an empty store, even if the backup has no objects.
     var _ = missing(List.of());
-    file.forEachPart(this::restore);
+    // Or a sweep could delete the old pieces that were found there, before their set is back.
+    try (var _ = new BackupLease(failover)) {
+      file.forEachPart(this::restore);
+    }
     if (damaged.get() > 0 && !skipsLost) {
       throw new IOException(
           "the backup has lost %d of the objects that the file store lacked, and the other %d were put there: %s. A store that was empty stays away until you run this again, with a sound backup or with --skip-lost"
