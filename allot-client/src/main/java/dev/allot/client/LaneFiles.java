@@ -11,16 +11,16 @@ import dev.allot.files.Collected;
 import dev.allot.files.FileSets;
 import dev.allot.files.JobChain;
 import dev.allot.files.Packer;
-import dev.allot.files.Parallel;
 import dev.allot.files.Unpacker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** One lane's files in the pool's file store. */
 public final class LaneFiles {
@@ -87,16 +87,32 @@ public final class LaneFiles {
    * its item, or else by its id. A rerun stands in for the tasks that it repeats.
    */
   public FileSet getJob(String job, Path folder, Packer.Progress progress) throws IOException {
-    return fetchJob(job, folder, "", progress);
+    return listed(job, folder, false, progress);
   }
 
   /** The same, under the lane's path in that folder, for a job that has parts in several lanes. */
   public FileSet getPartOfJob(String job, Path folder, Packer.Progress progress)
       throws IOException {
-    return fetchJob(job, folder, depot.lane() + "/", progress);
+    return listed(job, folder, true, progress);
   }
 
-  private FileSet fetchJob(String job, Path folder, String prefix, Packer.Progress progress)
+  private FileSet listed(String job, Path folder, boolean underLane, Packer.Progress progress)
+      throws IOException {
+    List<FileSet> groups = new ArrayList<>();
+    fetchJob(job, folder, underLane, progress, groups::add);
+    return FileSets.of(groups.stream().flatMap(group -> group.entries().stream()));
+  }
+
+  /**
+   * As those two, for a job whose list of files may not fit the heap. It fetches some tasks' files
+   * at a time, and tells of each such group.
+   */
+  public void fetchJob(
+      String job,
+      Path folder,
+      boolean underLane,
+      Packer.Progress progress,
+      Consumer<FileSet> onGroup)
       throws IOException {
     String lane = depot.lane();
     JobChain chain =
@@ -128,25 +144,14 @@ public final class LaneFiles {
       expired += Math.max(0, states.stream().mapToLong(each::count).sum() - found.size());
       tasks.putAll(found);
     }
-    Map<String, FileSet> sets = new ConcurrentHashMap<>();
-    Parallel.forEach(
-        Collected.byFolder(tasks.values()),
-        each -> sets.put(each.getKey(), FileSets.read(depot.set(each.getValue()))));
-    int digits =
-        sets.entrySet().stream()
-            .mapToInt(each -> each.getValue().paddedDigits(each.getKey()))
-            .max()
-            .orElse(0);
-    sets.replaceAll((name, own) -> own.under(prefix + own.spell(name, digits)));
-    FileSet set = FileSets.of(sets.values().stream().flatMap(own -> own.entries().stream()));
-    Unpacker.unpack(set, folder, depot, progress);
+    new JobFetch(depot, Collected.byFolder(tasks.values()))
+        .into(folder, underLane ? lane + "/" : "", progress, onGroup);
     if (expired > 0) {
       throw new ApiException(
           ApiError.Code.NOT_FOUND,
           "the results of %d of the job's tasks have expired, so only the others' files were fetched"
               .formatted(expired));
     }
-    return set;
   }
 
   public FileUsage usage() {

@@ -15,8 +15,10 @@ import dev.allot.cli.output.Table;
 import dev.allot.cli.output.Text;
 import dev.allot.client.AllotClient;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Option;
     description =
         "Show what a restored or recovered pool has forgotten, and let it start tasks again.")
 public final class ResumeCommand extends Subcommand {
+  private static final int JOBS_AT_ONCE = 10_000;
+
   @Option(names = "--yes", description = "Act. Without this, only show what was forgotten.")
   boolean confirmed;
 
@@ -85,26 +89,25 @@ public final class ResumeCommand extends Subcommand {
    */
   private long showJobs(AllotClient client) {
     var ids = new LongSummaryStatistics();
-    List<Job> open;
     try {
-      open =
+      Iterator<List<Job>> parts =
           client
               .allJobs(JobQuery.ALL)
               .peek(job -> ids.accept(job.id()))
               .filter(job -> !job.state().ended() || job.state() == Job.State.UNKNOWN)
-              .toList();
+              .gather(Gatherers.windowFixed(JOBS_AT_ONCE))
+              .iterator();
+      heading(
+          parts.hasNext()
+              ? "These jobs will go on, though they may have run or been cancelled since:"
+              : "No job is unfinished.");
+      Table table = JobText.table();
+      parts.forEachRemaining(part -> JobText.print(part, table, out()));
     } catch (ApiException e) {
       if (e.error().code() != ApiError.Code.UNAVAILABLE) {
         throw e;
       }
       heading("The jobs cannot be listed: " + Text.printable(e.error().message()));
-      return 0;
-    }
-    if (open.isEmpty()) {
-      heading("No job is unfinished.");
-    } else {
-      heading("These jobs will go on, though they may have run or been cancelled since:");
-      JobText.print(open, out());
     }
     return Math.max(0, ids.getMax());
   }

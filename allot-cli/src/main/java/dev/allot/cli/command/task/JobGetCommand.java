@@ -1,7 +1,6 @@
 package dev.allot.cli.command.task;
 
 import dev.allot.api.ByteSizes;
-import dev.allot.api.FileSet;
 import dev.allot.api.Job;
 import dev.allot.cli.command.ConnectionOptions;
 import dev.allot.cli.command.Subcommand;
@@ -11,10 +10,10 @@ import dev.allot.cli.output.JobText;
 import dev.allot.cli.output.Text;
 import dev.allot.cli.output.TransferBar;
 import dev.allot.client.AllotClient;
-import dev.allot.client.LaneFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -37,20 +36,29 @@ final class JobGetCommand extends Subcommand {
   public Integer call() throws IOException {
     AllotClient client = connection.open(host());
     List<Job> parts = job.parts(client);
-    long files = 0;
-    long bytes = 0;
+    var sizes = new LongSummaryStatistics();
     try (var bar = new TransferBar(err(), "fetched")) {
       for (Job part : parts) {
-        LaneFiles lane = client.files(part.lane());
-        FileSet got =
-            parts.size() == 1
-                ? lane.getJob(part.job(), folder, bar.part())
-                : lane.getPartOfJob(part.job(), folder, bar.part());
-        files += got.entries().stream().filter(entry -> entry.size() != null).count();
-        bytes += got.bytes();
+        client
+            .files(part.lane())
+            .fetchJob(
+                part.job(),
+                folder,
+                parts.size() > 1,
+                bar.part(),
+                got ->
+                    got.entries().stream()
+                        .filter(entry -> entry.size() != null)
+                        .forEach(file -> sizes.accept(file.bytes())));
       }
     }
-    err().println("Fetched " + Text.count(files, "file") + ", " + ByteSizes.format(bytes) + ".");
+    err()
+        .println(
+            "Fetched "
+                + Text.count(sizes.getCount(), "file")
+                + ", "
+                + ByteSizes.format(sizes.getSum())
+                + ".");
     UnmatchedGlobs.tell(client, parts, err());
     if (parts.stream().allMatch(part -> part.state() == Job.State.SUCCEEDED)) {
       return OK;

@@ -1,0 +1,11 @@
+# `allot resume` died of many unfinished jobs (warden-7 of 0.9.0)
+
+**Found by.** A model tester of the operator's tools and the file store.
+
+**How it showed.** With many waiting jobs, `allot resume --yes` died for want of heap, so the restored pool stayed paused.
+
+**Cause.** It kept every unfinished job, and a table of them, before it acted.
+
+**Fix.** It prints 10,000 jobs at a time, as `allot job list` does.
+
+**Test.** Only the tester's script shows it, as it needs some hundred thousand jobs on real peers.
