@@ -137,7 +137,7 @@ class LaneFiles:
 
     def send_as(self, contents: Mapping[str, Content]) -> str:
         """As `send`, under names of your choice. Bytes stand for a file that holds them."""
-        return self._store(PackedSet(contents, self.usage().get("keeps_times", False)))
+        return self._store(PackedSet(contents, with_times=True))
 
     def get(self, digest: str, folder: str | os.PathLike[str]) -> list[Path]:
         """Fetches one set, such as a result's `files`, and returns the paths of its files."""

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * What a lane keeps in the file store.
  *
  * @param usedBytes null while the store is away
- * @param keepsTimes true once sets may have their files' times
+ * @param keepsTimes always true; without it, clients of 0.9.0 leave out files' times
  */
 public record FileUsage(
     String lane, @Nullable Long usedBytes, long quotaBytes, @Nullable Boolean keepsTimes) {}

@@ -44,11 +44,6 @@ record RemoteDepot(Failover failover, String lane) implements Depot {
     return get(PIECES, digest);
   }
 
-  @Override
-  public boolean keepsTimes() {
-    return Boolean.TRUE.equals(usage().keepsTimes());
-  }
-
   FileUsage usage() {
     return send("GET", "/v1/files", null).as(FileUsage.class);
   }

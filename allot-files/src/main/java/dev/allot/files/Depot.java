@@ -8,11 +8,6 @@ public interface Depot {
   /** Stores a set's list, and returns the digests of the pieces that are still to be put. */
   List<String> putSet(String digest, byte[] json) throws IOException;
 
-  /**
-   * False until the pool is at level 6, as its peers may not know {@code mtime_ms} or {@code item}.
-   */
-  boolean keepsTimes();
-
   void putPiece(String digest, byte[] bytes) throws IOException;
 
   /** It has been checked against its digest, as has a piece. */

@@ -169,9 +169,8 @@ public final class Packer {
     Parallel.forEach(
         found.stream().filter(each -> each.entry().size() != null).toList(),
         each -> each.file().requireUnchanged());
-    boolean timed = withTimes && depot.keepsTimes();
-    FileSet set = FileSets.of(found.stream().map(file -> withDigests(file, timed)));
-    byte[] json = FileSets.write(new FileSet(set.entries(), timed ? item : null));
+    FileSet set = FileSets.of(found.stream().map(file -> withDigests(file, withTimes)));
+    byte[] json = FileSets.write(new FileSet(set.entries(), withTimes ? item : null));
     Map<String, Piece> pieces = new HashMap<>();
     digests.forEach((piece, digest) -> pieces.put(digest, piece));
     String digest = FileSets.digest(json);

@@ -44,11 +44,6 @@ class PackingTest {
         }
 
         @Override
-        public boolean keepsTimes() {
-          return true;
-        }
-
-        @Override
         public void putPiece(String digest, byte[] bytes) {
           sentBytes.addAndGet(bytes.length);
           stored.put(digest, bytes);

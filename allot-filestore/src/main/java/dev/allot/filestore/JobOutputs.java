@@ -266,7 +266,7 @@ final class JobOutputs {
     Pin counts = Pin.of(chain, List.of());
     boolean urgent = pool.dateMs() - counts.acceptedAtMs() >= lane.retentionMs() / 2;
     boolean due = urgent || (storeServes && chain.ended() && chain.succeeded() <= QUICKLY_LISTED);
-    if (!due || (!storeServes && pool.isAt(7) && noneHasExpired(chain))) {
+    if (!due || (!storeServes && noneHasExpired(chain))) {
       return true;
     }
     if (!pin(lane, input.withJobId(counts.id()), chain, _ -> {})) {

@@ -81,11 +81,6 @@ public final class LaneDepot implements InputDepot {
   }
 
   @Override
-  public boolean keepsTimes() {
-    return true;
-  }
-
-  @Override
   public List<String> putSet(String digest, byte[] json) throws IOException {
     requireDigest(digest, json);
     // A collector has its share already.

@@ -102,6 +102,11 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
   }
 
   @Override
+  public boolean keepsWaiting() {
+    return store.quietNanos() >= WatchedStore.QUIET_NANOS;
+  }
+
+  @Override
   public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
     return tasks.fetch(launch, wanted, owner, into);
   }
@@ -141,9 +146,7 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   @Override
   public List<EndedStream> keepOutput(List<EndedStream> streams) {
-    boolean byDigest = pool.isAt(7);
-    List<EndedStream> stored = copies.keep(streams);
-    return byDigest ? stored : List.of();
+    return copies.keep(streams);
   }
 
   @Override

@@ -28,9 +28,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The sweeper's part in pinning the jobs that tasks wait for. Before level 7 a result leaves
- * nothing when it expires, even while the store is away, so pins that cannot be written go to its
- * own disk.
+ * The sweeper's part in pinning the jobs that tasks wait for. The shards keep nothing of an expired
+ * result for a task from level 5, even while the store is away, so pins that cannot be written go
+ * to its own disk.
  */
 final class Pinner {
   /** For so long a missing pin is expected from the disk of an earlier sweeper. */
@@ -114,7 +114,7 @@ final class Pinner {
 
   /** A task from level 5 names no id, and so does not keep its job's record. */
   private boolean shardsKeep(JobInput job) {
-    return pool.isAt(7) && job.jobId() != null;
+    return job.jobId() != null;
   }
 
   /** The shards' rows go once its followers have ended, and one of them may then be rerun. */

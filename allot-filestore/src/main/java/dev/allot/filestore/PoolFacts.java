@@ -40,13 +40,7 @@ public interface PoolFacts {
   /** True of the few peers that may take over from that one. */
   boolean standsBy();
 
-  /** Whether the pool has reached that level. */
-  default boolean isAt(int level) {
-    View view = view();
-    return view != null && view.level() >= level;
-  }
-
-  /** Whether some store has had the pool's mark. A pool knows that from level 6 on. */
+  /** Whether some store has had the pool's mark. */
   default boolean hasFileStore() {
     View view = view();
     return view != null && view.poolConfig().hasFileStore() != null;

@@ -23,6 +23,7 @@ import dev.allot.exec.output.OutputFile;
 import dev.allot.files.FileSets;
 import dev.allot.lane.FileLane;
 import dev.allot.log.Log;
+import dev.allot.task.TaskId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,12 +53,15 @@ public final class StoredOutput implements OutputCopies.Writer {
       @Since(7) @Nullable LongOutput whole) {
     /**
      * A restored pool gives out attempts again, so the copy may be of a run that it has forgotten.
+     * Another peer shows that only for a task from before the era, as an adoption changes it too.
      */
-    boolean isOf(Task task, int attempt, Output.Stream stream) {
+    boolean isOf(Task task, int attempt, Output.Stream stream, long era) {
       Result result = attempt == task.attempts() ? task.result() : null;
       List<String> peers = requireNonNullElse(task.peers(), List.of());
       String ranOn = result != null ? result.peer() : Iterables.get(peers, attempt - 1, null);
-      if (peer != null && ranOn != null && !peer.equals(ranOn)) {
+      TaskId id = TaskId.parse(task.id());
+      boolean wentBack = id == null || id.ref().queue() < era;
+      if (wentBack && peer != null && ranOn != null && !peer.equals(ranOn)) {
         return false;
       }
       Output tail = result == null || result.exitCode() == null ? null : result.output(stream, 0);
@@ -149,7 +153,7 @@ public final class StoredOutput implements OutputCopies.Writer {
     }
     String task = new ObjectKeys(stream.laneId()).outputs(stream.taskId(), stream.acceptedAtMs());
     var copy = new Copy(pieces, peer, null);
-    if (digest != null && pool.isAt(7)) {
+    if (digest != null) {
       put(lane, task + digest, joined(pieces), onlyCopy);
       if (!stream.mayRunAgain()) {
         return true;
@@ -236,7 +240,7 @@ public final class StoredOutput implements OutputCopies.Writer {
     }
     for (String key : keysOf(lane, task, nameOf(attempt, stream))) {
       Copy copy = copyAt(key, StoredOutput::ofAttempt);
-      if (copy != null && copy.isOf(task, attempt, stream)) {
+      if (copy != null && copy.isOf(task, attempt, stream, pool.era())) {
         pieces = copy.whole() == null ? copy.pieces() : piecesOf(lane, task, copy.whole());
         if (named == null
             || named.digest() == null

@@ -92,7 +92,7 @@ final class WatchedStore implements ObjectStore {
     return failure == null && quietNanos() > SILENT_NANOS ? "it does not answer" : failure;
   }
 
-  private long quietNanos() {
+  long quietNanos() {
     return Math.max(ofCalls.nanos(), ofWrites.nanos());
   }
 

@@ -47,6 +47,10 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   private final TaskFiles tasks;
   private final OutputCopies copies;
   private final WatchedStore.Silence silence = new WatchedStore.Silence();
+
+  /** A probe takes no turn at the stable peer, so its answer does not show that files move. */
+  private final WatchedStore.Silence ofTransfers = new WatchedStore.Silence();
+
   private final NoFileStore none = new NoFileStore();
   private final ExecutorService copiers =
       Executors.newFixedThreadPool(
@@ -88,7 +92,9 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
 
   private FileCall.Result call(FileCall call) throws IOException {
     try {
-      return silence.during(() -> FileCall.Result.of(line, call));
+      WatchedStore.Call<FileCall.Result> made =
+          () -> silence.during(() -> FileCall.Result.of(line, call));
+      return call instanceof FileCall.ProbeStore ? made.make() : ofTransfers.during(made);
     } catch (Away e) {
       away = true;
       log.sayRarely("file store", String.valueOf(e.getMessage()));
@@ -99,6 +105,11 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   @Override
   public boolean reachable() {
     return pool.hasFileStore() && !away && silence.nanos() <= WatchedStore.SILENT_NANOS;
+  }
+
+  @Override
+  public boolean keepsWaiting() {
+    return ofTransfers.nanos() >= WatchedStore.QUIET_NANOS;
   }
 
   @Override
@@ -285,11 +296,6 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
     @Override
     public void putPiece(String digest, byte[] bytes) throws IOException {
       var _ = call(new FileCall.PutPiece(of, digest, bytes));
-    }
-
-    @Override
-    public boolean keepsTimes() {
-      return true;
     }
   }
 }

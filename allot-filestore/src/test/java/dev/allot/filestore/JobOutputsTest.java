@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JobOutputsTest extends StoreCase {
   private static final JobInput MAP = JobInput.of("map").withJobId(7);
+  private static final JobInput MAP_OF_LEVEL_5 = JobInput.of("map");
 
   private int results;
 
@@ -133,7 +134,7 @@ class JobOutputsTest extends StoreCase {
     String set = item(7, 0, "part");
     var pinner = pinner(store.unwatched());
     Path away = Files.move(root, local.resolve("away"));
-    pinner.pin(LANE, MAP, true, _ -> {});
+    pinner.pin(LANE, MAP_OF_LEVEL_5, true, _ -> {});
     tasks.clear();
     assertThatThrownBy(pinner::writeHeld).isInstanceOf(IOException.class);
     Files.move(away, root);
@@ -177,10 +178,10 @@ class JobOutputsTest extends StoreCase {
   @Test
   void aSweeperThatLosesItsDiskDuringAnOutageLosesNoPins() throws Exception {
     Lanes lanes = parse("{'lanes': {'a': {'weight': 1}}, 'retention': '1s'}", Lanes.class);
-    var config = PoolConfig.founding(lanes, "", 1, 1, level, new SplittableRandom(1));
+    var config = PoolConfig.founding(lanes, "", 1, 1, 7, new SplittableRandom(1));
     job("map", 7, "succeeded", "'succeeded': 1");
     String set = item(7, 0, "part");
-    addTaker();
+    tasks.add(task("taker", "waiting", "'input_from': [{'job': 'map'}]"));
     sweeps = false;
     Path away = Files.move(root, local.resolve("away"));
     standByUntil(config, () -> Files.exists(local.resolve("held")));
@@ -198,7 +199,6 @@ class JobOutputsTest extends StoreCase {
   @ValueSource(strings = {"No space left on device", "Connection refused"})
   void aFollowerKeepsItsFilesThoughNothingCouldBeWrittenWhileTheyExpired(String trouble)
       throws IOException {
-    level = 7;
     job("map", 7, "succeeded", "'succeeded': 1");
     String set = item(7, 0, "part");
     send("forgotten");
@@ -225,7 +225,6 @@ class JobOutputsTest extends StoreCase {
 
   @Test
   void aResultThatExpiresDuringASweepKeepsItsFilesAsLongAsItsJob() throws IOException {
-    level = 7;
     item(7, 0, "part");
     duringListing = this::expire;
     age();
@@ -242,7 +241,6 @@ class JobOutputsTest extends StoreCase {
     job("map", 7, "unfinished", "'succeeded': 1");
     String pinned = item(7, 0, "pinned");
     pinAndExpire();
-    level = 7;
     job("map", 7, "succeeded", "'succeeded': 3");
     String kept = item(7, 1, "kept");
     expire();
@@ -257,7 +255,6 @@ class JobOutputsTest extends StoreCase {
 
   @Test
   void aFailedFollowersRerunFindsTheFilesOfAJobThatHasGone() throws IOException {
-    level = 7;
     job("map", 7, "succeeded", "'succeeded': 1");
     String set = item(7, 0, "part");
     expire();
@@ -271,7 +268,6 @@ class JobOutputsTest extends StoreCase {
 
   @Test
   void aFollowerThatComesAfterResultsHaveExpiredIsTakenOnlyWithAPin() throws IOException {
-    level = 7;
     job("map", 7, "succeeded", "'succeeded': 1");
     item(7, 0, "part");
     inject(
@@ -292,7 +288,6 @@ class JobOutputsTest extends StoreCase {
 
   @Test
   void aFollowerThatEndedBeforeItsJobCanBeRerunThoughTheRowsHaveGone() throws IOException {
-    level = 7;
     job("map", 7, "unfinished", "'succeeded': 1");
     String early = item(7, 0, "early");
     expire();
@@ -328,7 +323,7 @@ class JobOutputsTest extends StoreCase {
     job("map", 7, "succeeded", "'succeeded': 1");
     String set = item(7, 0, "part");
     Path away = Files.move(root, local.resolve("away"));
-    pinner(store.unwatched()).pin(LANE, MAP, true, _ -> {});
+    pinner(store.unwatched()).pin(LANE, MAP_OF_LEVEL_5, true, _ -> {});
     tasks.clear();
     Files.move(away, root);
     return set;
@@ -388,7 +383,6 @@ class JobOutputsTest extends StoreCase {
 
   @Test
   void norDoesItIfOlderResultsHadExpired() throws IOException {
-    level = 7;
     job("map", 7, "unfinished", "'succeeded': 1");
     String saved = item(7, 0, "before the backup");
     expire();
@@ -422,7 +416,6 @@ class JobOutputsTest extends StoreCase {
 
   @Test
   void aCleanUpFromLevel5GetsTheFilesOfAFailedJobThatHasExpired() throws IOException {
-    level = 7;
     job("map", 7, "failed", "'succeeded': 1, 'failed': 1");
     String set = item(7, 0, "part");
     tasks.add(task("taker", "waiting", "'input_from': [{'job': 'map'}]"));

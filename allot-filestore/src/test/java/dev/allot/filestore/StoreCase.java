@@ -59,7 +59,6 @@ abstract class StoreCase {
   FileLane latestLane = LANE;
   FileLane laneNow = LANE;
   boolean laneHasDied;
-  int level = 6;
   volatile boolean hasTakenStore = true;
   long era;
   boolean sweeps = true;
@@ -116,13 +115,8 @@ abstract class StoreCase {
         }
 
         @Override
-        public boolean isAt(int wanted) {
-          return level >= wanted;
-        }
-
-        @Override
         public boolean hasFileStore() {
-          return level >= 6 && hasTakenStore;
+          return hasTakenStore;
         }
 
         @Override

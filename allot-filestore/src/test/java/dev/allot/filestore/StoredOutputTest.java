@@ -26,7 +26,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,11 +43,6 @@ class StoredOutputTest extends StoreCase {
   private final AtomicLong nanos = new AtomicLong();
   private final AtomicInteger writes = new AtomicInteger();
   private Executor threads = Runnable::run;
-
-  @BeforeEach
-  void openLevel() {
-    level = 7;
-  }
 
   private Runner.Output read(String lane, String file, long offset) {
     byte[] bytes = printed.get(file);
@@ -165,9 +159,20 @@ class StoredOutputTest extends StoreCase {
   }
 
   @Test
+  void aCopyOutlastsTheAdoptionOfItsAttemptButNotARestore() throws IOException {
+    peer(WORKER).keep(print("1-1-1", LONG, true));
+    Task adopted = task("1-1-1", "running", "'attempts': 2, 'peers': ['heir', 'heir']");
+
+    assertThat(stored(adopted)).isEqualTo(LONG);
+    era = 2;
+    assertThat(stored(adopted)).isNull();
+  }
+
+  @Test
   void aCopyFromLevel6IsServedOnlyForItsOwnRun() throws IOException {
-    level = 6;
-    peer(WORKER).keep(print("1", "texttext"));
+    var _ = print("1", "texttext");
+    // Without a digest it is written as level 6 wrote all.
+    peer(WORKER).keep(List.of(new EndedStream(1, "a", "1", 0, 1, STDOUT, "1", 8, null, false)));
     assertThat(store.list(KEYS.outputs()))
         .singleElement()
         .matches(o -> o.key().endsWith("_1.stdout"));

@@ -38,7 +38,6 @@ class SweepModelTest extends StoreCase {
   @ParameterizedTest
   @MethodSource("seeds")
   void aSweepDeletesAllThatNoRowNamesAndNothingElse(int seed) throws IOException {
-    level = 7;
     random = new SplittableRandom(seed);
     duringListing = () -> IntStream.range(0, random.nextInt(3)).forEach(_ -> step());
     for (int round = 0; round < 15; round++) {

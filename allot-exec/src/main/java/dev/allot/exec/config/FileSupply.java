@@ -15,6 +15,11 @@ public interface FileSupply {
   /** Quick, and safe on any thread. */
   boolean reachable();
 
+  /** Whether calls are open, and none has been answered for a second. As quick and safe. */
+  default boolean keepsWaiting() {
+    return false;
+  }
+
   /**
    * Returns at once. A copy of the inputs, for this account, is then on its way to that folder,
    * which it makes.

@@ -41,6 +41,13 @@ final class RunTimes {
   private long lapsedNanos;
   private long fetchNanos;
   private long unseenNanos;
+
+  /** For how long the files that are now moving have stood still, through no fault of the task. */
+  private long filesStalledNanos;
+
+  /** It is 0 while no files move. */
+  private long filesSeenAtNanos;
+
   private long vacatedAtNanos;
   private boolean storing;
   private boolean suspended;
@@ -50,11 +57,39 @@ final class RunTimes {
     this.lease = lease;
   }
 
+  /**
+   * Call it every few milliseconds while files move.
+   *
+   * @param storeSilent whether the file store keeps this peer waiting
+   */
+  synchronized void lookAtFiles(boolean storeSilent) {
+    long now = System.nanoTime();
+    // The worker's clock leaves the rest out already.
+    if (filesSeenAtNanos != 0 && !suspended && vacatedAtNanos == 0) {
+      long sinceNanos = now - filesSeenAtNanos - lease.lapsedNanosSince(filesSeenAtNanos);
+      filesStalledNanos += storeSilent || sinceNanos > LATE_NANOS ? Math.max(0, sinceNanos) : 0;
+    }
+    filesSeenAtNanos = now;
+  }
+
+  /** Returns for how long they stood still, which then counts as held up. */
+  private long endMove() {
+    lookAtFiles(false);
+    long stalledNanos = filesStalledNanos;
+    if (stalledNanos > 0) {
+      blocked.add(stalledNanos, filesSeenAtNanos);
+    }
+    filesStalledNanos = 0;
+    filesSeenAtNanos = 0;
+    return stalledNanos;
+  }
+
   /** Its time so far went into fetching its files. That is charged, but outside its time limit. */
   synchronized void fetched() {
     skipSuspension();
+    long stalledNanos = endMove();
     long now = System.nanoTime();
-    fetchNanos += Math.max(0, now - askedAtNanos);
+    fetchNanos += Math.max(0, now - askedAtNanos - stalledNanos);
     askedAtNanos = now;
   }
 
@@ -74,6 +109,9 @@ final class RunTimes {
 
   synchronized void ask() {
     fetchNanos = 0;
+    filesStalledNanos = 0;
+    filesSeenAtNanos = 0;
+    blocked.earlierNanos = 0;
     askedAtNanos = System.nanoTime();
     goAtNanos = askedAtNanos;
     lineNanos = 0;
@@ -233,6 +271,7 @@ final class RunTimes {
 
   /** It ends no sooner than this, though it may have given up its room before. */
   synchronized void endStoring() {
+    unseenNanos += endMove();
     vacatedAtNanos = 0;
   }
 

@@ -5,10 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.exec.host.LeaseTimer;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunTimesTest {
   private static final long LIFE_MS = 50;
   private static final long STALL_MS = 400;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallOfThePeerOrTheStoreWhileFilesMoveIsNotItsOwnTime(boolean ofStore) throws Exception {
+    var times = new RunTimes(new LeaseTimer(true));
+    times.ask();
+    stallFiles(times, ofStore);
+    times.fetched();
+    times.begin();
+    assertThat(times.heldUpMicros() / 1000).isGreaterThanOrEqualTo(STALL_MS);
+
+    var _ = times.end(0);
+    times.beginStoring();
+    stallFiles(times, ofStore);
+    times.endStoring();
+
+    long heldUpMs = times.heldUpMicros() / 1000;
+    assertThat(heldUpMs).as("not charged").isGreaterThanOrEqualTo(2 * STALL_MS);
+    assertThat(heldUpMs + times.movingFilesMs())
+        .as("left out of its limit once")
+        .isLessThanOrEqualTo(times.spanMicros() / 1000 + 2);
+  }
+
+  private static void stallFiles(RunTimes times, boolean ofStore) throws InterruptedException {
+    int looks = ofStore ? 20 : 1;
+    times.lookAtFiles(false);
+    for (int look = 0; look < looks; look++) {
+      TimeUnit.MILLISECONDS.sleep(STALL_MS / looks);
+      times.lookAtFiles(ofStore);
+    }
+  }
 
   @Test
   void aStallBetweenACommandsEndAndTheStoringOfItsFilesIsNotItsOwnTime() throws Exception {
