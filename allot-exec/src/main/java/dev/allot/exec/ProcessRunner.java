@@ -474,7 +474,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     /** A failure is the machine's if the health check fails after it, and the task runs again. */
     private void blame(Exit exit, Consumer<Exit> onExit) {
       Check check = health;
-      boolean failed = exit.code() != 0 && !exit.killed() && exit.peerFault() == null;
+      // A further member is always killed, and cannot know whether its ranks failed the task.
+      boolean suspect = output.launch().idles() ? run.entrance().wasUsed() : !exit.killed();
+      boolean failed = exit.code() != 0 && suspect && exit.peerFault() == null;
       var verdict = check != null && failed && !run.interrupted() ? check.again() : null;
       if (verdict == null || atMostOnce) {
         report(exit, onExit);

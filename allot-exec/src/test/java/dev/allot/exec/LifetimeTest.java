@@ -274,7 +274,7 @@ public class LifetimeTest extends RunnerCase {
   @ValueSource(booleans = {false, true})
   void anIdlePeerMakesItsCgroupsAgainIfACleanerRemovesThem(boolean rootToo) throws Exception {
     assumeCgroup("pids");
-    TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
+    TestRunner.Started task = peer.start(shell("a", "sleep $1; true", seconds));
     await(() -> sleepers(seconds).size() == 1);
     Path memberships = Path.of("/proc/" + sleepers(seconds).getFirst().pid(), "cgroup");
     Path group =

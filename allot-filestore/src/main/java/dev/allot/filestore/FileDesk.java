@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
+import dev.allot.api.Explanation;
 import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.JobInput;
@@ -267,16 +268,20 @@ public final class FileDesk {
             ? null
             : task.result().longOutput(stream.stream());
     boolean proven =
-        named != null
-            && named.digest() != null
-            && named.digest().equals(stream.digest())
-            && !stream.mayRunAgain();
+        named != null && named.digest() != null && named.digest().equals(stream.digest());
     if (task.acceptedAtMs() != stream.acceptedAtMs()
         || !Lane.within(task.lane(), worker.lane())
         || !(proven || isLifeOf(worker, peer))) {
+      if (task.cause() == Explanation.Cause.SUSPENDED
+          && stream.attempt() == task.attempts()
+          && Lane.within(task.lane(), worker.lane())) {
+        // A parked claim names the worker's last life until it is adopted.
+        throw new ApiException(ApiError.Code.UNAVAILABLE, "the attempt is not this worker's yet");
+      }
       throw forbidden("that attempt did not run on this worker");
     }
-    if (!output.write(stream, laneOf(task, stream.laneId()), pieces, peer, true)) {
+    if (!output.write(
+        proven ? stream.asResult() : stream, laneOf(task, stream.laneId()), pieces, peer, true)) {
       throw forbidden("the output does not match its digest");
     }
     return Result.DONE;

@@ -2,11 +2,16 @@ package dev.allot.filestore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.FileSet;
+import dev.allot.api.Output;
 import dev.allot.api.Task;
 import dev.allot.env.Credential;
+import dev.allot.exec.config.EndedStream;
 import dev.allot.files.FileSets;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FileDeskTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -59,5 +66,24 @@ class FileDeskTest extends StoreCase {
     }
 
     assertThat(reads).hasValue(sets.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"'attempts': 1, 'cause': 'suspended' | UNAVAILABLE", "'attempts': 1 | FORBIDDEN"})
+  void aCopyOfAParkedAttemptsOutputIsPutOffAndNotRefused(String fields, ApiError.Code code) {
+    Task task = task("1", "running", fields);
+    PoolFacts withTask =
+        Reflection.newProxy(
+            PoolFacts.class, (_, method, _) -> method.getName().equals("task") ? task : null);
+    var desk = new FileDesk(this::depot, store, null, null, withTask);
+    var stream = new EndedStream(1, "a", "1", 0, 1, Output.Stream.STDOUT, "f", 1, null, false);
+    var call = new FileCall.PutOutput(stream, List.of());
+
+    assertThatThrownBy(() -> desk.serve(new Credential("t", 1, "a", 1), call))
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.error().code()).isEqualTo(code));
   }
 }

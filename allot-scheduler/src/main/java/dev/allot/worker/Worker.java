@@ -2,6 +2,7 @@ package dev.allot.worker;
 
 import dev.allot.codec.Codec;
 import dev.allot.env.Context;
+import dev.allot.env.Crew;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
@@ -21,6 +22,7 @@ import dev.allot.task.Urgency;
 import dev.allot.task.Victim;
 import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
+import dev.allot.view.View;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -340,7 +342,7 @@ public final class Worker {
   private boolean outlastsARestart(Execution execution) {
     return execution.started()
         && execution.run().outlivesProcess()
-        && execution.assignment.spec().resources().maySuspend()
+        && (execution.assignment.spec().resources().maySuspend() || execution.run().vacated())
         && lostAfterMsOf(execution) >= LEAST_PATIENCE_FOR_A_RESTART_MS;
   }
 
@@ -503,10 +505,25 @@ public final class Worker {
   }
 
   private boolean mustWait(Execution execution) {
-    boolean spent = execution.pausable() && !execution.ending() && !execution.funded();
+    boolean spent =
+        !execution.ending()
+            && !execution.funded()
+            && (execution.pausable() || missesAMate(execution));
     // A peer that wakes from a pause may read a grant that has since been given up.
     boolean barred = execution.orphaned() || (execution.paused() && !lease.holds());
     return frozen || barred || spent || execution.atCeilingForMs() >= 0;
+  }
+
+  /** A gang's members stand still together, also if they are never suspended for another cause. */
+  private boolean missesAMate(Execution execution) {
+    Crew crew = execution.assignment.crew();
+    View view = router.view();
+    return crew != null
+        && crew.mates().stream()
+            .anyMatch(
+                mate ->
+                    view.roster().at(mate.address()).stream()
+                        .noneMatch(peer -> view.trusts(peer.id())));
   }
 
   private void take(ShardLink link, Assignment assignment) {

@@ -13,6 +13,7 @@ final class FakeTenant implements Tenant {
   Standing standing;
   Urgency urgency;
   Map<String, Integer> devices = Map.of();
+  boolean exclusive;
   double speed = 1;
   Runnable onSpeed = () -> {};
   long heldMb;
@@ -27,6 +28,11 @@ final class FakeTenant implements Tenant {
     this.standing = standing;
     this.urgency = urgency;
     ceilingMb = limitMb;
+  }
+
+  @Override
+  public boolean exclusive() {
+    return exclusive;
   }
 
   @Override

@@ -489,4 +489,16 @@ class PeerRoomTest {
   private static Devices devices() {
     return new Devices(Map.of("gpu", List.of("0", "1")), () -> true, List::of);
   }
+
+  @Test
+  void anExclusiveTaskOfAProcessWithFewerSlotsStillHasTheWholePeer() {
+    var wider = new PeerRoom(loop, 8, () -> 8_000, devices());
+    var alone = new FakeTenant(1, 4, 4_000, new Standing(1, true, false), Urgency.BORROWS);
+    alone.exclusive = true;
+    wider.inherit(alone, Map.of());
+
+    assertThat(wider.freeSlots()).isZero();
+    wider.remove(alone);
+    assertThat(wider.freeSlots()).isEqualTo(8);
+  }
 }

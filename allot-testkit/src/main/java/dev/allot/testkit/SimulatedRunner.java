@@ -276,7 +276,7 @@ final class SimulatedRunner implements Runner {
 
     @Override
     public boolean holds() {
-      return isRecoverable() && !run.storing;
+      return isRecoverable() && (!run.storing || commands.storeHangs);
     }
 
     boolean isRecoverable() {

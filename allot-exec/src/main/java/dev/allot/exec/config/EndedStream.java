@@ -30,6 +30,12 @@ public record EndedStream(
     @Nullable String digest,
     boolean mayRunAgain) {
 
+  /** For an attempt that has given the result after all, and needs no copy under its number. */
+  public EndedStream asResult() {
+    return new EndedStream(
+        laneId, lane, taskId, acceptedAtMs, attempt, stream, file, bytes, digest, false);
+  }
+
   /** Reads the files of ended streams. */
   public interface Source {
     /** Null if the file is gone, or has nothing from that offset on. */

@@ -41,6 +41,7 @@ public final class KeptRun implements RunHandle {
   private volatile @Nullable Holder holder;
   private volatile boolean barred;
   private volatile boolean ending;
+  private volatile boolean awaitsStore;
   private volatile BooleanSupplier visited = () -> false;
   private @Nullable CellMaker maker;
   private @Nullable Gauges gauges;
@@ -189,6 +190,11 @@ public final class KeptRun implements RunHandle {
     }
   }
 
+  /** Its processes have ended, and the next process can store its files as well as this one. */
+  public void awaitsStore() {
+    awaitsStore = true;
+  }
+
   /** Its cell can serve no later process. Its ending and its outcome are still kept. */
   public synchronized void bar() {
     barred = true;
@@ -255,7 +261,7 @@ public final class KeptRun implements RunHandle {
 
   @Override
   public synchronized boolean holds() {
-    return holder != null && hasProgress && !barred && !ending && calls == 0;
+    return holder != null && hasProgress && !barred && (!ending || awaitsStore) && calls == 0;
   }
 
   @Override

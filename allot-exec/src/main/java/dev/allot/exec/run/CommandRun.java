@@ -10,6 +10,7 @@ import dev.allot.api.Output;
 import dev.allot.api.Step;
 import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
+import dev.allot.env.Crew;
 import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
 import dev.allot.env.Sealer;
@@ -84,6 +85,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
   private final CompletableFuture<Void> vacated = new CompletableFuture<>();
   private final Entrance entrance;
   private final FarRanks farRanks;
+  private final FarRank.@Nullable Starter starter;
   private volatile @Nullable Supervision supervision;
   private volatile @Nullable Staging staging;
   private volatile @Nullable JobSteps jobSteps;
@@ -127,6 +129,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       @Nullable FoundRun found) {
     farRanks = new FarRanks(launch.crew(), starter);
     this.kept = kept;
+    this.starter = starter;
     this.vacatedMb = vacatedMb;
     this.found = found;
     times = new RunTimes(leaseTimer);
@@ -546,6 +549,20 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
   }
 
+  /** The same. Their fetching is outside the time limit too. */
+  private boolean awaitMembers() throws InterruptedException {
+    Crew crew = launch.crew();
+    boolean fetches = launch.process().image() != null || launch.process().needsFileStore();
+    if (crew == null || starter == null || launch.idles() || !fetches) {
+      return true;
+    }
+    try {
+      return MemberWait.await(crew, starter, clock, this::stopWanted);
+    } finally {
+      times.fetched();
+    }
+  }
+
   /** The end of a run that was stopped before its command began. */
   private Runner.Exit neverBegun() throws FileSupply.NotYet {
     if (crowdedOut || desired.breach() != null) {
@@ -568,7 +585,13 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       return null;
     }
     times.beginStoring();
-    String failure = staged.collectFrom(cell.files(), this::vacate);
+    String failure =
+        staged.collectFrom(
+            cell.files(),
+            () -> {
+              kept.awaitsStore();
+              vacate();
+            });
     times.endStoring();
     uncollected = staged.expectsFiles() || !stopWanted() ? failure : null;
     stoppedWhileStoring = failure != null && stopWanted() && desired.breach() == null;
@@ -612,7 +635,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
             .prepare(tenant.user().account(), script == null ? null : JobShell.withRelays(script));
         command.addOwnProgram();
       }
-      if (!fetchFiles(cell, tenant.user().account())) {
+      if (!fetchFiles(cell, tenant.user().account()) || !awaitMembers()) {
         return neverBegun();
       }
       Spawn spawn =

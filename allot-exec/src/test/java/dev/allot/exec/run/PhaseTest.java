@@ -3,12 +3,18 @@ package dev.allot.exec.run;
 import static dev.allot.exec.TestRunner.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.allot.api.JobInput;
+import dev.allot.api.TaskRequest;
 import dev.allot.api.TaskSignal;
+import dev.allot.env.Address;
+import dev.allot.env.Crew;
 import dev.allot.env.Runner;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.entry.EnteredCommand;
+import dev.allot.exec.entry.RankControl;
 import dev.allot.exec.entry.Visitor;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.spec.FileSpec;
@@ -143,6 +149,32 @@ class PhaseTest extends RunnerCase {
     task.run().kill();
     assertThat(task.exit().join().killed()).isTrue();
     assertThat(stubborn.end.join().code()).isNotZero();
+  }
+
+  @Test
+  void aFirstMachinesCommandBeginsOnceTheOthersHaveTheirFiles() throws InterruptedException {
+    var member = new CompletableFuture<EnteredCommand.Listener>();
+    peer.runner.startFarRanksBy(
+        (_, _, listener, _) -> {
+          member.complete(listener);
+          return Reflection.newProxy(RankControl.class, (_, _, _) -> null);
+        });
+    store.fetched.complete(0L);
+    var mate = new Crew.Mate("here", new Address("here", 1), 1, "ticket");
+    TaskRequest request =
+        TestRunner.shell("a", "true").toBuilder()
+            .inputFrom(List.of(JobInput.of("earlier")))
+            .build();
+    TestRunner.Started task =
+        peer.start(TestRunner.launch(request, null).among(new Crew(0, List.of(mate, mate))));
+
+    await(member::isDone);
+    Thread.sleep(100);
+    assertThat(task.run().phase()).isEqualTo(Runner.Phase.PREPARING);
+    member.join().ended(0, "");
+
+    assertThat(task.exit().join().code()).isZero();
+    assertThat(task.run().heldBackMs()).isGreaterThanOrEqualTo(100);
   }
 
   private static final class Store implements FileSupply {

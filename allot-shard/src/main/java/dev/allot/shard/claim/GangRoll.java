@@ -96,6 +96,18 @@ final class GangRoll {
               .reason());
     }
     if (lost.isEmpty() && began && rank == 0 && first.cause() != Outcome.Cause.DISBANDED) {
+      boolean failed =
+          first.kind() == Outcome.Kind.RAN && first.exitCode() != 0 && first.cause() == null;
+      for (Map.Entry<Integer, Outcome> end : ended.tailMap(1).entrySet()) {
+        if (failed && end.getValue().kind() == Outcome.Kind.PEER_FAULT) {
+          String sick = requireNonNull(claim.gang()).get(end.getKey()).host();
+          return as(
+              claim,
+              Outcome.Kind.PEER_FAULT,
+              first.exitCode(),
+              "its machine " + sick + " fails its health check");
+        }
+      }
       return as(claim, first.kind(), first.exitCode(), first.reason());
     }
     if (lost.isEmpty() && rank > 0 && other.cause() == null) {

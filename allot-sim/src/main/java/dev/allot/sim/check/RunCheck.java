@@ -20,6 +20,7 @@ import dev.allot.testkit.Observer;
 import dev.allot.view.AgreedView;
 import dev.allot.view.Member;
 import dev.allot.view.PlannedStop;
+import dev.allot.view.View;
 import dev.allot.workload.format.Workload;
 import dev.allot.workload.history.RunLog;
 import java.util.HashMap;
@@ -186,7 +187,7 @@ public final class RunCheck implements Observer {
 
     boolean inTouch = pool.host(machine.index()).ready();
     SUSPENSION.require(
-        run.maySuspend || !inTouch,
+        run.maySuspend || !inTouch || missesAMate(run, machine),
         "%s is in touch, and suspends %s against its wish",
         machine,
         taskId);
@@ -387,5 +388,13 @@ public final class RunCheck implements Observer {
 
   public int repeatedRuns() {
     return repeatedRuns;
+  }
+
+  /** The members of a task on several machines stand still while one of them is silent. */
+  private boolean missesAMate(TaskStory.Run run, Machine machine) {
+    View view = requireNonNull(requireNonNull(pool.host(machine.index()).peer()).view());
+    return Stream.concat(run.story.runs.stream(), run.story.members.stream())
+        .anyMatch(
+            mate -> !mate.equals(run) && mate.attempt == run.attempt && !view.trusts(mate.peer));
   }
 }

@@ -206,6 +206,19 @@ class GangStoriesTest {
   }
 
   @Test
+  void soDoThoseOfOneThatIsNeverSuspendedForAnotherCause() {
+    String id = submit(gang("a", 3, 200_000).suspend(false));
+    stage.world.runForMs(100_000);
+    Fabric.Split split = stage.world.network().split(List.of(member(id, 1).machine()));
+    stage.world.runForMs(25_000);
+    assertThat(stage.running()).isEmpty();
+
+    split.heal();
+    stage.world.runForMs(130_000);
+    assertThat(resultOf(stage.task(id)).chargedMs()).isEqualTo(3 * 200_000);
+  }
+
+  @Test
   void aSilentMembersEscrowIsBackWithinAMinute() {
     String id = submit(gang("a", 3, 200_000).atMostOnce(true));
     stage.world.runForMs(100_000);

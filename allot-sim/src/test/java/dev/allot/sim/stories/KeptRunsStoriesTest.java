@@ -126,6 +126,21 @@ class KeptRunsStoriesTest {
   }
 
   @Test
+  void aRestartDoesNotWaitForTheFileStore() {
+    worker().machine().commands().storeHangs = true;
+    String id = start(ONCE.toBuilder().collect(List.of("*")).suspend(false).build());
+    stage.world.runForMs(95_000);
+    worker().setServiceManager(() -> {});
+    restart(StopRequest.of(worker().name()));
+
+    assertThat(stage.pool.await(() -> worker().peer() == null, 10_000)).isTrue();
+    worker().machine().commands().storeHangs = false;
+    stage.pool.start(worker());
+    stage.world.runForMs(10_000);
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void aRebootEndsItAtOnce() {
     String id = start(ONCE);
     worker().machine().powerOff();
