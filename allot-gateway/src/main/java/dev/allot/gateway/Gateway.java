@@ -148,7 +148,6 @@ public final class Gateway {
     rerunner =
         new ChainRerunner(
             context.loop(),
-            router,
             jobs,
             lister,
             new Rerunner(context, jobs, lister, submitter, conflicts));

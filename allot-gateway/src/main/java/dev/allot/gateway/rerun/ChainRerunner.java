@@ -16,7 +16,6 @@ import dev.allot.env.Loop;
 import dev.allot.gateway.job.JobCalls;
 import dev.allot.gateway.job.JobChanger;
 import dev.allot.gateway.task.TaskLister;
-import dev.allot.routing.Router;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
@@ -40,7 +39,6 @@ public final class ChainRerunner {
   private static final long LOOK_AGAIN_MS = 100;
 
   private final Loop loop;
-  private final Router router;
   private final JobCalls jobs;
   private final TaskLister lister;
   private final Rerunner rerunner;
@@ -52,10 +50,8 @@ public final class ChainRerunner {
    */
   record Cursor(@Nullable Long tasks, @Nullable JobRef follower, @Nullable String rerun) {}
 
-  public ChainRerunner(
-      Loop loop, Router router, JobCalls jobs, TaskLister lister, Rerunner rerunner) {
+  public ChainRerunner(Loop loop, JobCalls jobs, TaskLister lister, Rerunner rerunner) {
     this.loop = loop;
-    this.router = router;
     this.jobs = jobs;
     this.lister = lister;
     this.rerunner = rerunner;
