@@ -91,13 +91,13 @@ final class ItemTurns {
    * @param lacking how many tasks have had their turn under an earlier owner, and lack a permit
    */
   @Nullable List<Turn> ask(
-      LimitedQueues queues, boolean byItem, Predicate<TaskQueue> open, int lacking, int limit) {
+      LimitedQueues queues, boolean unordered, Predicate<TaskQueue> open, int lacking, int limit) {
     List<Listed> all = new ArrayList<>();
     again(queues.near, open, Math.min(lacking, limit))
         .forEach(turn -> all.add(new Listed(turn, null)));
     asked = List.of();
     gone.clear();
-    if (byItem
+    if (unordered
         || !queues.near.stream().allMatch(queue -> list(queue, open.test(queue), limit, all))) {
       return null;
     }

@@ -41,6 +41,10 @@ public final class JobLimit {
   private final ItemTurns turns = new ItemTurns();
   private int queues;
   private int queuesByItem;
+
+  /** Of queues. Only a job that gets its limit after it was sent can have so many. */
+  private boolean tooMany;
+
   private boolean inOrder = true;
   private int permits;
   private long turnEndsAtMs = Long.MIN_VALUE;
@@ -98,7 +102,8 @@ public final class JobLimit {
   }
 
   boolean hasOrderToKeep() {
-    return inOrder && !waiting.isEmpty();
+    tooMany |= waiting.size() > 2 * JobLimits.MOST_QUEUES_PER_LANE;
+    return inOrder && !waiting.isEmpty() && !tooMany;
   }
 
   /** Call it when a task that was never claimed leaves its queue. */
@@ -146,7 +151,7 @@ public final class JobLimit {
     return waiting.allNear() || waiting.sortSome(this::open);
   }
 
-  JobPermitReport.Part report() {
+  JobPermitReport.Part report(int mostListed) {
     if (lastReport != null) {
       return lastReport;
     }
@@ -155,7 +160,12 @@ public final class JobLimit {
     reported = true;
     int keeps = Math.max(permits, inUse);
     List<JobPermitReport.Turn> next =
-        turns.ask(waiting, queuesByItem > 0, this::open, hadTurns() - keeps, waiting.limit());
+        turns.ask(
+            waiting,
+            queuesByItem > 0 || waiting.anyFarWithoutItem(),
+            this::open,
+            hadTurns() - keeps,
+            Math.min(waiting.limit(), mostListed));
     trimAgainAtMs = inOrder == (next != null) ? trimAgainAtMs : Long.MIN_VALUE;
     inOrder = next != null;
     for (TaskQueue queue : Iterables.concat(wereNear, waiting.near)) {

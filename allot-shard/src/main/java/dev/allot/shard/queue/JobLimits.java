@@ -33,6 +33,14 @@ public final class JobLimits {
   /** So many limited jobs stay in memory, and are sure to keep their order. */
   private static final int MOST_IN_ORDER = 1_000;
 
+  /** Those queues are in the journal, which a new owner reads in one step. */
+  public static final int MOST_QUEUES_PER_LANE = 10_000;
+
+  /** A report lists about this many tasks, of all its jobs together. */
+  private static final int TURNS_PER_REPORT = 2_000;
+
+  private static final int LEAST_TURNS_PER_JOB = 4;
+
   private final int shard;
   private final long term;
   private final LongSupplier era;
@@ -246,7 +254,8 @@ public final class JobLimits {
       }
       List<JobPermitReport.Part> parts = new ArrayList<>();
       for (JobLimit limit : limits.values()) {
-        JobPermitReport.Part part = limit.report();
+        JobPermitReport.Part part =
+            limit.report(Math.max(LEAST_TURNS_PER_JOB, TURNS_PER_REPORT / limits.size()));
         judgeStay(limit);
         if (part.wants() > 0 || (part.next() != null && !part.next().isEmpty())) {
           parts.add(part);

@@ -48,6 +48,7 @@ public final class LaneQueues {
   private long waitingSlots;
   private long waitingBytes;
   private long awaitingJobs;
+  private int limitedQueues;
   private long heapBytes;
   private long nextTurn;
   private long moves;
@@ -110,6 +111,7 @@ public final class LaneQueues {
     private long startableTasks;
     private long awaitingJobs;
     private boolean idle;
+    private boolean limited;
     private long turn;
 
     private long running;
@@ -156,6 +158,11 @@ public final class LaneQueues {
   /** How many of its waiting tasks wait for other jobs. */
   public long awaitingJobs() {
     return awaitingJobs + parked.awaitingJobs();
+  }
+
+  /** How many of its queues in memory have waiting tasks of limited jobs. */
+  public int limitedQueues() {
+    return limitedQueues;
   }
 
   /** The stored size of the tasks that were never claimed. */
@@ -296,6 +303,9 @@ public final class LaneQueues {
         queue.awaitsJobs()
             ? waiting
             : queue.items == null ? 0 : Math.min(waiting, queue.items.awaitingTasks());
+    boolean limited = waiting > 0 && queue.limit != null;
+    limitedQueues += Boolean.compare(limited, entry.limited);
+    entry.limited = limited;
     awaitingJobs += awaiting - entry.awaitingJobs;
     entry.awaitingJobs = awaiting;
     waitingBytes += bytes - entry.waitingBytes;

@@ -31,7 +31,7 @@ final class LimitedQueues {
       Comparator.comparing(Far::turn, Turn.ORDER).thenComparingLong(each -> each.queue.id);
 
   /** A queue as it was when it was sorted. Its limit is 0 if it was kept back. */
-  private record Far(TaskQueue queue, Turn turn, int limit) {}
+  private record Far(TaskQueue queue, Turn turn, int limit, boolean withoutItem) {}
 
   final Set<TaskQueue> near = new LinkedHashSet<>();
 
@@ -43,8 +43,18 @@ final class LimitedQueues {
   private final NavigableSet<Far> keptBack = new TreeSet<>(ORDER);
   private final TreeMultiset<Integer> farLimits = TreeMultiset.create();
 
+  private int farWithoutItem;
+
+  boolean anyFarWithoutItem() {
+    return farWithoutItem > 0;
+  }
+
   boolean isEmpty() {
     return near.isEmpty() && allNear();
+  }
+
+  int size() {
+    return near.size() + far.size() + unsorted.size();
   }
 
   boolean allNear() {
@@ -72,6 +82,7 @@ final class LimitedQueues {
       ready.remove(known);
       keptBack.remove(known);
       farLimits.remove(known.limit);
+      farWithoutItem -= known.withoutItem ? 1 : 0;
     }
     unsorted.remove(queue);
     return near.remove(queue);
@@ -139,7 +150,9 @@ final class LimitedQueues {
     remove(queue);
     boolean isReady = open.test(queue) && (queue.items == null || queue.ready() > 0);
     Turn turn = ItemTurns.firstOf(queue, isReady ? Turn.State.UNLISTED : Turn.State.KEPT_BACK);
-    Far place = new Far(queue, turn, queue.open() ? queue.maxRunning() : 0);
+    boolean withoutItem = turn.item() == Long.MIN_VALUE && !queue.cancelling && !queue.skipping;
+    Far place = new Far(queue, turn, queue.open() ? queue.maxRunning() : 0, withoutItem);
+    farWithoutItem += withoutItem ? 1 : 0;
     far.put(queue, place);
     farLimits.add(place.limit);
     if (!queue.cancelling) {

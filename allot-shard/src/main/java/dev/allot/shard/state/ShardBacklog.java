@@ -12,6 +12,7 @@ import dev.allot.shard.model.NewTask;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.queue.Admitted;
+import dev.allot.shard.queue.JobLimits;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.LaneQueues;
 import dev.allot.shard.queue.OpenTask;
@@ -32,6 +33,8 @@ public final class ShardBacklog {
 
   /** Each shape that waits is looked at for every start. */
   private static final int MAX_SHAPES_PER_LANE = 100;
+
+  private static final int FEW_QUEUES = 8;
 
   // A lane's limit on waiting tasks is also one on their size.
   private static final long BYTES_PER_WAITING_TASK = 1 << 10;
@@ -160,6 +163,11 @@ public final class ShardBacklog {
       return "job " + key.job() + " was cancelled, and takes no new task";
     }
     String limit = limitReached(lane, key);
+    if (limit == null && queue == null && control.maxRunningOf(key) > 0 && hasTooManyQueues(key)) {
+      limit =
+          JobLimits.MOST_QUEUES_PER_LANE
+              + " different priorities, begin times and waits among a shard's tasks with max_running";
+    }
     return limit == null || mustMakeRoom(task, key.job())
         ? null
         : "lane " + lane.path() + " is at its limit of " + limit;
@@ -195,6 +203,13 @@ public final class ShardBacklog {
     }
 
     return null;
+  }
+
+  /** Such queues stay in memory for their order. A job with only a few is always taken. */
+  private boolean hasTooManyQueues(QueueKey key) {
+    LaneQueues queues = state.lanePart(key.lane()).waiting();
+    return queues.limitedQueues() >= JobLimits.MOST_QUEUES_PER_LANE
+        && queues.ofJob(key.job()).size() >= FEW_QUEUES;
   }
 
   /** Accounts do not count, so that any number of people can share a lane. */
