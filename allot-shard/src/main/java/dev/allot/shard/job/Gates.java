@@ -163,7 +163,7 @@ public final class Gates {
       }
       return;
     }
-    TaskQueue queue = parking.load(asked.queue());
+    TaskQueue queue = state.findQueue(asked.queue());
     if (queue == null || !queue.awaitsJobs()) {
       return;
     }
@@ -182,7 +182,22 @@ public final class Gates {
     int place =
         Iterables.indexOf(
             all, on -> asked.on().equals(on) || asked.on().equals(queue.key().withSiblingsOf(on)));
-    queue.gate = queue.gate.passing(place, verdict, spansLanes);
+    Gate gate = queue.gate.passing(place, verdict, spansLanes);
+    if (verdict.failure() == null
+        && queue.items == null
+        && gate.passed().size() + 1 < all.size()
+        && !state.queues.containsKey(queue.id)) {
+      // To load it for each of its many verdicts would park another each time.
+      queue.gate = gate;
+      parking.rewrite(queue);
+    } else {
+      take(requireNonNull(parking.load(queue.id)), gate, verdict);
+    }
+  }
+
+  private void take(TaskQueue queue, Gate gate, Letter.Verdict verdict) {
+    Letter.Follow asked = verdict.of();
+    queue.gate = gate;
     if (verdict.failure() != null) {
       unfollow(queue);
       String job = asked.on().ref().describeTo(queue.key().lane(), state.lanes);

@@ -132,6 +132,11 @@ public final class Parking {
     return queue;
   }
 
+  /** Stores a parked queue's gate, which must still hold it back. */
+  public void rewrite(TaskQueue parked) {
+    batch.put(RowKeys.parked(parked.id), parked.row());
+  }
+
   public void onLoaded(Consumer<TaskQueue> action) {
     onLoaded = action;
   }

@@ -11,12 +11,28 @@ import java.util.Map;
  * lanes take turns at it by the time that their steps take. So one lane's delays only that lane.
  */
 public final class LaneTurns {
+  /**
+   * What a step writes costs three peers' time, and every lane's commits wait behind it. So with
+   * this much on its way to the disks, a lane gets only a few small steps for each commit, or one
+   * large.
+   */
+  private static final int CROWDED_BYTES = 256 << 10;
+
+  private static final int STEPS_IF_CROWDED = 8;
+
   /** A lane has one turn at all the shards of a peer. */
   private record Owner(int lane) {}
 
   private record Step(String what, Runnable work) {}
 
-  private record Line(Deque<Step> urgent, Deque<Step> others) {}
+  private static final class Line {
+    final Deque<Step> urgent = new ArrayDeque<>(1);
+    final Deque<Step> others = new ArrayDeque<>(1);
+    long stepsWhileCrowded;
+
+    /** The turns that it will ask for again after a commit. */
+    int turnsPutOff;
+  }
 
   private final int shard;
   private final ShardBatch batch;
@@ -52,8 +68,7 @@ public final class LaneTurns {
   }
 
   private Line join(int lane) {
-    Line line =
-        lines.computeIfAbsent(lane, _ -> new Line(new ArrayDeque<>(1), new ArrayDeque<>(1)));
+    Line line = lines.computeIfAbsent(lane, _ -> new Line());
     askForTurn(lane, line);
     return line;
   }
@@ -69,10 +84,34 @@ public final class LaneTurns {
       loop.afterMs(restMs, () -> askForTurn(lane, line));
       return;
     }
+    if (line.urgent.isEmpty() && !mayWrite(line)) {
+      putOff(lane, line);
+      return;
+    }
     Step step = line.urgent.isEmpty() ? line.others.removeFirst() : line.urgent.removeFirst();
+    long bytesBefore = batch.uncommittedBytes();
+    meter(lane, step.what, () -> batch.guarded(step.work));
+    long written = Math.max(0, batch.uncommittedBytes() - bytesBefore);
+    line.stepsWhileCrowded += written * STEPS_IF_CROWDED / CROWDED_BYTES;
     if (line.urgent.isEmpty() && line.others.isEmpty()) {
       lines.remove(lane);
     }
-    meter(lane, step.what, () -> batch.guarded(step.work));
+  }
+
+  private boolean mayWrite(Line line) {
+    return batch.uncommittedBytes() < CROWDED_BYTES
+        || (batch.hasRoom() && line.stepsWhileCrowded++ < STEPS_IF_CROWDED);
+  }
+
+  private void putOff(int lane, Line line) {
+    if (line.turnsPutOff++ == 0) {
+      batch.afterCommit(
+          () -> {
+            line.stepsWhileCrowded = 0;
+            for (; line.turnsPutOff > 0; line.turnsPutOff--) {
+              askForTurn(lane, line);
+            }
+          });
+    }
   }
 }
