@@ -3,6 +3,7 @@ package dev.allot.rpc;
 import dev.allot.shard.Shard;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.Letter;
+import dev.allot.shard.record.Registry;
 import dev.allot.shard.store.LaneTurns;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -85,15 +86,22 @@ final class JobCall {
     }
     if (request instanceof Request.Deliver mail) {
       deliver(mail, 0);
-    } else if (searchesGaps() && !jobs.stream().allMatch(shard.jobs().home.registry::prepare)) {
+    } else if (!prepareGaps()) {
       shard.turns().goOn(lane(), what(), this::prepare);
     } else {
       serve.run();
     }
   }
 
-  private boolean searchesGaps() {
-    return request instanceof Request.OpenJobs || request instanceof Request.SettleJobs;
+  private boolean prepareGaps() {
+    Registry registry = shard.jobs().home.registry;
+    return switch (request) {
+      case Request.OpenJobs _ -> jobs.stream().allMatch(registry::prepare);
+      case Request.SettleJobs settle ->
+          jobs.stream().allMatch(registry::prepare)
+              && settle.jobs().stream().allMatch(job -> registry.prepare(settle.request(), job));
+      default -> true;
+    };
   }
 
   /** A letter may come twice, so a call that is cut short can be repeated from its start. */

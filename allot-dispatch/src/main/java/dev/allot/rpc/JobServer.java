@@ -14,17 +14,23 @@ import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.shard.record.Opening;
 import dev.allot.shard.record.Settlement;
+import dev.allot.shard.record.Successors;
+import dev.allot.shard.record.WaitGraph;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the calls about jobs' records. */
 final class JobServer {
+  /** Of jobs' waits or successors. Below level 8 a caller does not ask for the rest. */
+  private static final int ROWS_PER_ANSWER = 2_000;
+
   private JobServer() {}
 
   /** Why the shard cannot serve the call yet, or null. */
@@ -267,13 +273,37 @@ final class JobServer {
         jobs.ageMs());
   }
 
-  static Response readWaits(ShardJobs jobs, Request.ReadWaits read) {
-    return new Response.WaitsRead(read.names().stream().map(jobs.home.waits::awaitedBy).toList());
+  static Response readWaits(ShardJobs jobs, int level, Request.ReadWaits read) {
+    int each =
+        level >= 8
+            ? Math.ceilDiv(ROWS_PER_ANSWER, Math.max(1, read.names().size()))
+            : Integer.MAX_VALUE;
+    List<List<JobRef>> awaited = new ArrayList<>();
+    Map<Integer, JobRef> moreAfter = new TreeMap<>();
+    for (JobRef name : read.names()) {
+      JobRef after = read.after() == null ? null : read.after().get(awaited.size());
+      WaitGraph.Page page = jobs.home.waits.awaitedBy(name, after, each);
+      if (page.moreAfter() != null) {
+        moreAfter.put(awaited.size(), page.moreAfter());
+      }
+      awaited.add(page.jobs());
+    }
+    return new Response.WaitsRead(awaited, moreAfter.isEmpty() ? null : moreAfter);
   }
 
-  static Response readSuccessors(ShardJobs jobs, Request.ReadSuccessors read) {
-    return new Response.SuccessorsRead(
-        read.names().stream().map(jobs.home.successors::read).filter(Objects::nonNull).toList());
+  static Response readSuccessors(ShardJobs jobs, int level, Request.ReadSuccessors read) {
+    List<Successors.Node> nodes = new ArrayList<>();
+    for (int i = 0, rows = 0; i < read.names().size(); i++) {
+      if (rows >= ROWS_PER_ANSWER && level >= 8) {
+        return new Response.SuccessorsRead(nodes, i);
+      }
+      Successors.Node node = jobs.home.successors.read(read.names().get(i));
+      if (node != null) {
+        nodes.add(node);
+        rows += node.successors().size();
+      }
+    }
+    return new Response.SuccessorsRead(nodes, null);
   }
 
   static Response export(ShardJobs jobs, LaneTree lanes, Request.ExportJobs export) {

@@ -218,8 +218,14 @@ public sealed interface Request {
   /** Answered with {@link Response.SuccessorsRead}. */
   record ReadSuccessors(long laneVersion, List<JobRef> names) implements Request {}
 
-  /** Answered with {@link Response.WaitsRead}. */
-  record ReadWaits(long laneVersion, List<JobRef> names) implements Request {}
+  /**
+   * Answered with {@link Response.WaitsRead}.
+   *
+   * @param after by their places in {@code names}, where earlier answers ended
+   */
+  record ReadWaits(
+      long laneVersion, List<JobRef> names, @Since(8) @Nullable Map<Integer, JobRef> after)
+      implements Request {}
 
   /** Answered with {@link Response.Noted}. */
   record Deliver(long laneVersion, int from, List<Letter> letters) implements Request {}

@@ -102,10 +102,12 @@ public sealed interface Response {
   record Records(List<RecordRow> rows, @Since(6) @Nullable Long homesAgeMs) implements Response {}
 
   /** For each job in order, the names of those that it waits for. */
-  record WaitsRead(List<List<JobRef>> awaited) implements Response {}
+  record WaitsRead(List<List<JobRef>> awaited, @Since(8) @Nullable Map<Integer, JobRef> moreAfter)
+      implements Response {}
 
   /** Leaves out the jobs that have no record. */
-  record SuccessorsRead(List<Successors.Node> jobs) implements Response {}
+  record SuccessorsRead(List<Successors.Node> jobs, @Since(8) @Nullable Integer namesRead)
+      implements Response {}
 
   record Exported(OldRows.Shares shares) implements Response {}
 

@@ -281,10 +281,11 @@ public final class RpcServer {
           onceCommitted.accept(JobServer.setControl(jobs, router.view(), set));
       case Request.ApplyControl apply -> onceCommitted.accept(JobServer.applyControl(jobs, apply));
       case Request.ReadSuccessors read ->
-          onceCommitted.accept(JobServer.readSuccessors(jobs, read));
+          onceCommitted.accept(JobServer.readSuccessors(jobs, router.view().level(), read));
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.SealJobs seal -> onceCommitted.accept(JobServer.seal(jobs, seal));
-      case Request.ReadWaits read -> onceCommitted.accept(JobServer.readWaits(jobs, read));
+      case Request.ReadWaits read ->
+          onceCommitted.accept(JobServer.readWaits(jobs, router.view().level(), read));
       // One that has letters is a JobCall, which serves them in steps.
       case Request.Deliver _ -> reply.accept(new Response.Noted());
       case Request.ExportJobs export ->

@@ -24,12 +24,15 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Makes calls about many jobs, each to its home. */
 public final class Homes {
   /** A shard handles all of a call in one turn of its loop. */
   private static final int JOBS_PER_CALL = 250;
+
+  private static final int ROWS_PER_CALL = 2_000;
 
   private final RpcClient rpc;
 
@@ -40,12 +43,14 @@ public final class Homes {
   /**
    * One kind of call.
    *
+   * @param rows those that an item has its home write, besides the job's own
    * @param onAnswer takes some of the items, with their answer
    * @param onFailure takes those that get none
    */
   public record Errand<T, R extends Response>(
       Function<List<T>, Request> request,
       Class<R> type,
+      ToIntFunction<T> rows,
       BiConsumer<List<T>, R> onAnswer,
       BiConsumer<List<T>, RpcClient.Failure> onFailure) {}
 
@@ -84,7 +89,8 @@ public final class Homes {
     List<ApiError> errors = new ArrayList<>();
     callEach(
         byHome,
-        new Errand<>(request, type, answers::put, (_, failure) -> errors.add(failure.toError())),
+        new Errand<>(
+            request, type, _ -> 0, answers::put, (_, failure) -> errors.add(failure.toError())),
         () -> errors.stream().findFirst().ifPresentOrElse(reply::fail, () -> reply.ok(answers)));
   }
 
@@ -96,7 +102,13 @@ public final class Homes {
 
   private <T, R extends Response> void callInTurn(
       int home, List<T> left, Errand<T, R> errand, Countdown ends) {
-    List<T> some = List.copyOf(left.subList(0, Math.min(left.size(), JOBS_PER_CALL)));
+    int count = 0;
+    for (int rows = 0;
+        count < Math.min(left.size(), JOBS_PER_CALL) && rows < ROWS_PER_CALL;
+        count++) {
+      rows += errand.rows().applyAsInt(left.get(count));
+    }
+    List<T> some = List.copyOf(left.subList(0, count));
     rpc.call(
         home,
         errand.request().apply(some),

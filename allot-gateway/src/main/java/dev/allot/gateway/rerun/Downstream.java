@@ -1,6 +1,7 @@
 package dev.allot.gateway.rerun;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
@@ -92,7 +93,13 @@ final class Downstream {
         Response.SuccessorsRead.class,
         Reply.of(
             answers -> {
-              answers.values().forEach(answer -> answer.jobs().forEach(node -> add(node, next)));
+              answers.forEach(
+                  (some, answer) -> {
+                    answer.jobs().forEach(node -> add(node, next));
+                    int read = requireNonNullElse(answer.namesRead(), some.size());
+                    some.subList(read, some.size()).forEach(asked::remove);
+                    next.addAll(some.subList(read, some.size()));
+                  });
               read(next, then, onError);
             },
             onError));

@@ -483,6 +483,7 @@ public final class RequestJobs {
                     some.stream().map(entry -> entry.opening(rerun)).toList(),
                     isLocal()),
             Response.JobsOpened.class,
+            entry -> entry.awaited.size() + entry.parts.size(),
             (some, answer) ->
                 Streams.forEachPair(some.stream(), answer.jobs().stream(), JobEntry::answered),
             (some, failure) ->
@@ -786,6 +787,7 @@ public final class RequestJobs {
         new Homes.Errand<>(
             some -> new Request.SettleJobs(number, some),
             Response.Noted.class,
+            settlement -> settlement.awaited().size(),
             (_, _) -> {},
             (some, _) -> {
               if (tries > 1) {

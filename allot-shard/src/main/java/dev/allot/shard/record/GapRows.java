@@ -162,13 +162,17 @@ final class GapRows {
   boolean mayList(JobRecord record, long request, int[] sought) {
     int[] listed = hashesOf(record, request);
     int[] more = listed.length > sought.length ? listed : sought;
+    int[] fewer = listed.length > sought.length ? sought : listed;
+    // Each is near the last, unless there are far fewer.
+    int stride = more.length / Math.max(1, fewer.length) + 1;
     int from = 0;
-    for (int hash : listed.length > sought.length ? sought : listed) {
-      int at = Arrays.binarySearch(more, from, more.length, hash);
-      if (at >= 0) {
+    for (int hash : fewer) {
+      while (from + stride < more.length && more[from + stride] < hash) {
+        from += stride;
+      }
+      if (Arrays.binarySearch(more, from, Math.min(more.length, from + stride + 1), hash) >= 0) {
         return true;
       }
-      from = -at - 1;
     }
     return false;
   }
@@ -194,7 +198,7 @@ final class GapRows {
     hashes.remove(new GapId(record.id, request));
   }
 
-  private int[] remember(JobRecord record, long request, List<DeclaredTask> tasks) {
+  int[] remember(JobRecord record, long request, List<DeclaredTask> tasks) {
     IntStream.Builder all = IntStream.builder();
     for (DeclaredTask task : tasks) {
       String key = task.firstKey();

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Registry {
   private static final int MOST_OPEN_PARTS = 1_000;
+  private static final int MOST_PARTS_NAMED = 2 * MOST_OPEN_PARTS;
 
   /** Each has an entry in its job's record, which every step copies. */
   private static final int MOST_UNDER_WAY = 500;
@@ -53,6 +54,7 @@ public final class Registry {
   private final RecordStore records;
   private final WaitGraph waits;
   private final GapChecks checks;
+  private final EarlyStrikes early;
 
   /** The latest settled requests, whose late copies must change nothing. */
   private final SequencedSet<Entry> settled = new LinkedHashSet<>();
@@ -84,6 +86,7 @@ public final class Registry {
     this.records = records;
     this.waits = waits;
     this.checks = checks;
+    early = new EarlyStrikes(records);
   }
 
   /** Whether the opening must wait for others to end. Overdue ones may never, and do not count. */
@@ -262,6 +265,11 @@ public final class Registry {
     if (batch.fullDisk() != null && !onlyCloses(opening)) {
       return new ApiError(ApiError.Code.LANE_FULL, batch.fullDisk() + ", so it takes no new tasks");
     }
+    if (opening.parts().size() > MOST_PARTS_NAMED) {
+      return new ApiError(
+          ApiError.Code.INVALID,
+          "parts: a request may name %d of one job".formatted(MOST_PARTS_NAMED));
+    }
     if (record != null && lacksTooManyFor(request, opening, record)) {
       return new ApiError(
           ApiError.Code.LANE_FULL,
@@ -329,6 +337,29 @@ public final class Registry {
     return !record.gaps.containsKey(request)
         && record.gaps.keySet().stream()
             .noneMatch(gap -> records.gaps.mayList(record, gap, sought));
+  }
+
+  /** Does a step of a settlement that is too large for one; true if {@link #settle} may follow. */
+  public boolean prepare(long request, Settlement outcome) {
+    JobRecord record = records.find(outcome.job());
+    RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
+    if (record == null
+        || gap == null
+        || gap.stage().settled()
+        || settled.contains(new Entry(request, outcome.job()))) {
+      return true;
+    }
+    return early.strikeSome(
+        record,
+        request,
+        () -> {
+          Set<String> keys = keysOf(Iterables.concat(outcome.accepted(), outcome.duplicates()));
+          if (outcome.keepsGap()) {
+            Set<String> own = keysOf(records.gaps.tasksOf(record, request));
+            keys.addAll(Sets.difference(own, keysOf(outcome.conflicts())));
+          }
+          return keys;
+        });
   }
 
   /**
@@ -399,12 +430,13 @@ public final class Registry {
     List<DeclaredTask> kept = keepsGap ? lacking : List.of();
     noteConflicts(record, Set.copyOf(outcome.conflicts()), searched);
     // A task that is refused again moves to the new gap, so that it is listed once.
-    Set<String> listed =
-        strikeOff(
-            record,
-            Sets.union(arrived, keysOf(kept)),
-            Iterables.concat(outcome.accepted(), kept),
-            searched);
+    Set<String> listed = new HashSet<>(early.finish(record, request));
+    strikeOff(
+        record,
+        Sets.union(arrived, keysOf(kept)),
+        Iterables.concat(outcome.accepted(), kept),
+        searched,
+        listed);
     if (!record.parts.owedDigests.isEmpty()) {
       record.parts.countTowardOthers(
           Sets.difference(keysOf(Iterables.concat(outcome.accepted(), kept)), listed),
@@ -446,20 +478,23 @@ public final class Registry {
 
   /**
    * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
-   * try at such a task may have left a gap, so one that was {@code sent} leaves them all. Answers
-   * with those of the keys that the gaps listed.
+   * try at such a task may have left a gap, so one that was {@code sent} leaves them all. It adds
+   * to {@code listed} those of the keys that the gaps had.
    */
-  private Set<String> strikeOff(
-      JobRecord record, Set<String> keys, Iterable<DeclaredTask> sent, List<Long> searched) {
+  private void strikeOff(
+      JobRecord record,
+      Set<String> keys,
+      Iterable<DeclaredTask> sent,
+      List<Long> searched,
+      Set<String> listed) {
     if (searched.isEmpty() || (keys.isEmpty() && Iterables.isEmpty(sent))) {
-      return Set.of();
+      return;
     }
     Map<Long, List<DeclaredTask>> found = gapsWith(record, keys, searched);
-    Set<String> listed =
-        Streams.stream(Iterables.concat(found.values()))
-            .map(DeclaredTask::firstKey)
-            .filter(keys::contains)
-            .collect(Collectors.toSet());
+    Streams.stream(Iterables.concat(found.values()))
+        .map(DeclaredTask::firstKey)
+        .filter(keys::contains)
+        .forEach(listed::add);
     Multiset<Long> later = HashMultiset.create();
     Streams.stream(sent)
         .filter(task -> !task.isRetry() && !listed.contains(task.firstKey()))
@@ -470,15 +505,14 @@ public final class Registry {
       if (tasks == null && records.gaps.mayList(record, request, contents)) {
         tasks = records.gaps.tasksOf(record, request);
       }
-      if (tasks != null && strikeOff(record, request, tasks, keys, later)) {
+      if (tasks != null && strikeOffOne(record, request, tasks, keys, later)) {
         contents = GapRows.sought(List.of(), later.elementSet());
       }
     }
-    return listed;
   }
 
   /** Does one gap, and answers whether {@code later} has gained a kind of content. */
-  private boolean strikeOff(
+  private boolean strikeOffOne(
       JobRecord record,
       long request,
       List<DeclaredTask> tasks,
@@ -561,7 +595,8 @@ public final class Registry {
     if (record != null) {
       record.count(shard, report.tally());
       record.doubt(report.found().size());
-      strikeOff(record, keysOf(report.found()), List.of(), searchedBy(record, null));
+      strikeOff(
+          record, keysOf(report.found()), List.of(), searchedBy(record, null), new HashSet<>());
       records.save(record);
     }
     return record;

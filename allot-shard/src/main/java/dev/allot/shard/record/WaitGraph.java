@@ -23,6 +23,9 @@ public final class WaitGraph {
    */
   private record Edge(JobRef awaited, long endings, long request) {}
 
+  /** {@code moreAfter} is null on the last. */
+  public record Page(List<JobRef> jobs, @Nullable JobRef moreAfter) {}
+
   private final ShardBatch batch;
   private final RecordStore records;
 
@@ -59,29 +62,34 @@ public final class WaitGraph {
   }
 
   /** The names of the jobs that must end before the one with this name can. */
-  public List<JobRef> awaitedBy(JobRef name) {
+  public Page awaitedBy(JobRef name, @Nullable JobRef after, int most) {
     JobRecord record = records.named(name);
     if (record == null || record.over()) {
-      return List.of();
+      return new Page(List.of(), null);
     }
-    return Stream.concat(
-            rowsOf(record.ref, Integer.MAX_VALUE).stream()
-                .map(row -> Codec.PLAIN.decode(row.value(), Edge.class))
-                .filter(edge -> edge.endings() == record.endings)
-                .map(Edge::awaited),
-            Stream.ofNullable(record.ownRerun()).map(JobRef::name))
-        .toList();
+    byte[] from =
+        after == null ? RowKeys.edge(record.ref, 0, "") : RowKeys.justAfter(keyOf(record, after));
+    List<Edge> edges =
+        rowsOf(record.ref, from, most).stream()
+            .map(row -> Codec.PLAIN.decode(row.value(), Edge.class))
+            .toList();
+    return new Page(
+        Stream.concat(
+                edges.stream().filter(edge -> edge.endings() == record.endings).map(Edge::awaited),
+                Stream.ofNullable(record.ownRerun()).map(JobRef::name))
+            .toList(),
+        edges.size() < most ? null : edges.getLast().awaited());
   }
 
   /** Deletes some waits of a job that has no record any more, and answers whether that was all. */
   boolean deleteSome(JobRef job) {
-    List<Store.Row> rows = rowsOf(job, ROWS_PER_DELETION);
+    List<Store.Row> rows = rowsOf(job, RowKeys.edge(job, 0, ""), ROWS_PER_DELETION);
     rows.forEach(batch::delete);
     return rows.size() < ROWS_PER_DELETION;
   }
 
-  private List<Store.Row> rowsOf(JobRef job, int most) {
-    return records.scan(RowKeys.edge(job, 0, ""), RowKeys.edge(job, Integer.MAX_VALUE, ""), most);
+  private List<Store.Row> rowsOf(JobRef job, byte[] from, int most) {
+    return records.scan(from, RowKeys.edge(job, Integer.MAX_VALUE, ""), most);
   }
 
   private static byte[] keyOf(JobRecord record, JobRef awaited) {

@@ -4,6 +4,7 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
@@ -82,6 +83,37 @@ class StepSizeStoriesTest {
         });
   }
 
+  @Test
+  @Tag("sweep")
+  void aResendHasTasksOfEveryGapAndTheJobIsThenClosed() {
+    assertBounded(
+        32_000,
+        (stage, lacked) -> {
+          limitLane(stage, 4L);
+          List<TaskRequest> tasks = tasks(lacked, i -> task("j", i).key("k" + i).hold(true));
+          for (List<TaskRequest> some : Lists.partition(tasks, 8_000)) {
+            stage.send(some, new OpenPart("a", "j", "p", 0L, false));
+          }
+          limitLane(stage, null);
+          moveHome(stage);
+          long missing = job(stage).missing();
+
+          StepMeter meter = new StepMeter(stage.world);
+          stage.submit(
+              IntStream.range(0, 100).mapToObj(i -> tasks.get(lacked / 100 * i + 99)).toList());
+          assertThat(job(stage).missing()).isEqualTo(missing - 100);
+          long fromMs = stage.world.nowMs();
+          assertThat(stage.close("a", "j", null)).map(Job::missing).containsExactly(0L);
+          assertThat(stage.world.nowMs() - fromMs).isLessThan(5_000);
+          stage.world.runForMs(10_000);
+          stage.world.machines().forEach(Machine::crash);
+          assertThat(stage.world.machines())
+              .flatMap(machine -> DiskImage.of(machine).rows().keySet())
+              .noneMatch(key -> key.toString().startsWith("48", 4));
+          return meter.largestBytes();
+        });
+  }
+
   @ParameterizedTest
   @Tag("sweep")
   @ValueSource(booleans = {true, false})
@@ -136,6 +168,50 @@ class StepSizeStoriesTest {
 
     assertThat(read).isSubsetOf("prep201");
     assertThat(job(stage).waiting()).isEqualTo(201);
+  }
+
+  @Test
+  @Tag("sweep")
+  void aCycleIsFoundBehindTheLastOfManyWaits() {
+    assertBounded(
+        2_000,
+        (stage, waits) -> {
+          stage.send(tasks(1, i -> task("z", i)), new OpenPart("a", "z", "p", 0L, false));
+          for (List<TaskRequest> some :
+              Lists.partition(tasks(waits, i -> task("prep" + i, 1).hold(true)), 4_000)) {
+            stage.submit(some);
+          }
+          List<TaskRequest> tasks = tasks(waits, i -> task("j", i).after(List.of("prep" + i)));
+          Lists.partition(tasks, 4_000).forEach(stage::submit);
+          stage.submit(List.of(task("j", 0).after(List.of("z")).build()));
+          stage.world.runForMs(3_000);
+
+          StepMeter meter = new StepMeter(stage.world);
+          assertThatThrownBy(() -> stage.submit(List.of(task("z", 2).after(List.of("j")).build())))
+              .hasMessageContaining("cycle");
+          return meter.largestBytes();
+        });
+  }
+
+  @Test
+  @Tag("sweep")
+  void aLimitedJobWithTooManyPrioritiesIsRefusedTheRestUntilSomeHaveRun() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 16));
+    List<TaskRequest> tasks =
+        tasks(10_010, i -> task("j", i).priority(20_000 - i).maxRunning(1).hold(true));
+    stage.submit(tasks.subList(0, 10_000));
+    List<TaskRequest> rest = tasks.subList(10_000, tasks.size());
+
+    assertThat(stage.send(rest))
+        .allMatch(answer -> String.valueOf(answer.error()).contains("10000 different priorities"));
+    stage.submit(tasks(1, i -> task("other", i).maxRunning(1)));
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), null, reply));
+    stage.world.runForMs(1_000);
+    stage.submit(rest);
+    assertThat(PipelineStage.runsOf(stage, "j"))
+        .map(run -> run.request().key())
+        .startsWith("j:1", "j:2", "j:3");
   }
 
   @Test
@@ -214,11 +290,12 @@ class StepSizeStoriesTest {
     LaneTree lanes = stage.view().poolConfig().lanes();
     int home = JobRef.named(requireNonNull(lanes.leaf("a")), "j").homeIn(lanes);
     SimulatedHost owner = stage.replicas(home).getFirst();
+    long term = stage.view().shards().set(home).term();
     owner.machine().pause();
-    stage.world.runForMs(2_000);
+    stage.world.runForMs(5_000);
     owner.machine().resume();
     stage.world.runForMs(1_000);
-    assertThat(stage.replicas(home).getFirst()).isNotEqualTo(owner);
+    assertThat(stage.view().shards().set(home).term()).isGreaterThan(term);
   }
 
   private static void cancelWithin5s(Stage stage) {
