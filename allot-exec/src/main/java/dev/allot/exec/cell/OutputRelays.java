@@ -23,6 +23,7 @@ public final class OutputRelays {
   private static final int CLONE_PARENT = 0x8000;
   private static final int F_SETFL = 4;
   private static final int F_SETPIPE_SZ = 1031;
+  private static final int F_GETPIPE_SZ = 1032;
   private static final int SEEK_CUR = 1;
   private static final int POLLIN = 1;
 
@@ -36,6 +37,9 @@ public final class OutputRelays {
   private static final int PATIENCE_SECONDS = 1;
 
   private static final int TO_PEER = CallList.CONNECTION;
+
+  /** A relay's descriptor of the task's main process. */
+  private static final int OF_MAIN = TO_PEER + 1;
 
   private final CallList list;
   private final BiConsumer<CallList.Call, String> needed;
@@ -71,9 +75,10 @@ public final class OutputRelays {
     int writing = reading + Integer.BYTES;
     String purpose = "start the process that writes " + file;
     needed.accept(list.call(Syscall.PIPE2, reading, Linux.O_CLOEXEC), purpose);
-    if (appends) {
-      list.call(Syscall.FCNTL, 0, F_SETFL, Architecture.HOST.direct()).argumentFrom(0, writing);
-    }
+    list.call(Syscall.FCNTL, 0, F_SETFL, pipeFlags()).argumentFrom(0, writing);
+    int pid = list.call(Syscall.GETPID).result();
+    CallList.Call main = list.call(Syscall.PIDFD_OPEN).argumentFrom(0, pid);
+    needed.accept(main, purpose);
     // As a child of the command, it would hang one that waits for all its children.
     forks.add(list.call(Syscall.CLONE, CLONE_PARENT | Linux.SIGCHLD).ifEqual(relay));
     needed.accept(forks.getLast(), purpose);
@@ -86,10 +91,42 @@ public final class OutputRelays {
     list.mark(relay);
     list.call(Syscall.PRCTL, Linux.PR_SET_NAME, list.text("allot-output"));
     list.call(Syscall.DUP3, 0, 0).argumentFrom(0, reading);
-    list.call(Syscall.CLOSE).argumentFrom(0, writing);
-    list.call(Syscall.CLOSE_RANGE, TO_PEER + 1, Integer.MAX_VALUE);
+    list.call(Syscall.DUP3, 0, writingEnd(stream)).argumentFrom(0, writing);
+    list.call(Syscall.DUP3, 0, OF_MAIN).argumentFrom(0, main.result());
+    list.call(Syscall.CLOSE_RANGE, OF_MAIN + 1, Integer.MAX_VALUE);
     addCopy(stream, file);
     list.mark(done);
+  }
+
+  private int pipeFlags() {
+    return appends ? Architecture.HOST.direct() : 0;
+  }
+
+  /** Where a relay keeps the task's end of its pipe, which is in the other stream's place. */
+  private static int writingEnd(int stream) {
+    return 3 - stream;
+  }
+
+  /**
+   * Node.js makes a pipe non-blocking, and the task's other processes would then fail when it is
+   * full. So this undoes that whenever bytes come. The pipe cannot end while the relay has the
+   * task's end too, so it lets go when the main process has ended.
+   *
+   * @param onEmpty adds the calls for when the pipe is found empty
+   */
+  private void awaitBytes(int stream, Runnable onEmpty) {
+    CallList.Label again = new CallList.Label();
+    CallList.Label ready = new CallList.Label();
+    int now = list.words(0, 0);
+    int both = list.integers(0, POLLIN, OF_MAIN, POLLIN);
+    list.mark(again);
+    list.call(Syscall.FCNTL, writingEnd(stream), F_SETFL, pipeFlags()).ifLess(ready);
+    list.call(Syscall.PPOLL, both, 1, now).ifGreater(ready);
+    onEmpty.run();
+    list.call(Syscall.PPOLL, both, 2);
+    list.call(Syscall.PPOLL, both + Long.BYTES, 1, now).ifEqual(again);
+    list.call(Syscall.CLOSE, writingEnd(stream));
+    list.mark(ready);
   }
 
   private void addCopy(int stream, String file) {
@@ -101,6 +138,7 @@ public final class OutputRelays {
     } else {
       CallList.Label more = new CallList.Label();
       list.mark(more);
+      awaitBytes(stream, () -> {});
       CallList.Call read =
           list.call(Syscall.READ, 0, buffer, BUFFER_BYTES).ifLess(failed).ifEqual(ended);
       write(stream, read, failed);
@@ -122,6 +160,7 @@ public final class OutputRelays {
    */
   private void copyWholeWrites(int stream, CallList.Label failed) {
     CallList.Label more = new CallList.Label();
+    CallList.Label rest = new CallList.Label();
     CallList.Label last = new CallList.Label();
     CallList.Label whole = new CallList.Label();
     CallList.Label ended = new CallList.Label();
@@ -135,8 +174,14 @@ public final class OutputRelays {
     int single = list.words(0, 0);
     list.call(Syscall.PIPE2, single).ifLess(failed);
     list.call(Syscall.FCNTL, 0, F_SETPIPE_SZ, PAGE_BYTES).argumentFrom(0, single).ifLess(failed);
+    int readable = list.integers(0, POLLIN);
+    int room = list.call(Syscall.FCNTL, 0, F_GETPIPE_SZ).result();
 
+    // The position in that second file counts the pages taken since the pipe was last empty.
     list.mark(more);
+    awaitBytes(stream, () -> list.call(Syscall.LSEEK).argumentFrom(0, patience));
+    list.mark(rest);
+    list.call(Syscall.LSEEK, 0, PAGE_BYTES, SEEK_CUR).argumentFrom(0, patience);
     CallList.Call read =
         list.call(Syscall.SPLICE, 0, 0, 0, 0, BUFFER_BYTES)
             .argumentFrom(2, single + Integer.BYTES)
@@ -148,11 +193,14 @@ public final class OutputRelays {
         .comparedWith(list.words(BUFFER_BYTES))
         .ifEqual(whole)
         .ifGreater(whole);
+    list.call(Syscall.PPOLL, readable, 1, list.words(0, 0)).ifGreater(rest);
+    // With fewer than it holds, it was never full, and the write is whole.
+    list.call(Syscall.LSEEK, 0, 0, SEEK_CUR)
+        .argumentFrom(0, patience)
+        .comparedWith(room)
+        .ifLess(whole);
     list.call(Syscall.PREAD64, 0, timeout, 2 * Long.BYTES).argumentFrom(0, patience);
-    list.call(Syscall.PPOLL, list.integers(0, POLLIN), 1, timeout)
-        .ifLess(whole)
-        .ifEqual(whole)
-        .ifGreater(more);
+    list.call(Syscall.PPOLL, readable, 1, timeout).ifLess(whole).ifEqual(whole).ifGreater(rest);
 
     list.mark(last);
     list.zero().comparedWith(read.result()).ifEqual(ended).ifGreater(failed);

@@ -116,6 +116,31 @@ class OutputFilesTest extends RunnerCase {
     assertThat(shared.resolve("out")).hasSize(1_048_576 + 2 * 4_096);
   }
 
+  /** As Node.js does. All of a task's processes share the flag, which a file would ignore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProgramThatUnblocksItsOutputCutsNoOthers(boolean append) {
+    String script =
+        "perl -MFcntl -e 'fcntl(STDOUT, F_SETFL, O_NONBLOCK); print 1';"
+            + " until [ -s out ]; do sleep 0.01; done; dd if=/dev/zero bs=1M count=8 status=none";
+    task.append(append).command(TestRunner.shell("a", script).command());
+
+    assertEnded(run(1), 0, "");
+    assertThat(shared.resolve("out")).hasSize(1 + (8 << 20));
+  }
+
+  /** The pipe never fills, so the writes are whole, and the first must not wait for the second. */
+  @Test
+  void withAppendAWriteOfAWholePageDoesNotWaitForMore() {
+    String writerIsIdle =
+        "for p in $(cat /proc/$PPID/task/$PPID/children); do"
+            + " [ $p = $$ ] || until grep -q '^State:.S' /proc/$p/status; do :; done; done";
+    String script = "head -c 4096 /dev/zero; " + writerIsIdle + "; test -s out";
+    task.append(true).command(TestRunner.shell("a", script).command());
+
+    assertEnded(run(1), 0, "");
+  }
+
   @Test
   void aCommandThatWaitsForAllItsChildrenEnds() {
     task.command(List.of("perl", "-e", "1 while wait > 0; print 'done'"));
