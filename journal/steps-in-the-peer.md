@@ -70,7 +70,7 @@ A model that had not written this used it on real peers, with terminals, signals
 ## Costs, and where to go on
 
 1. **A step needs its peer's process.** Its output waits while the peer is stopped, and it cannot outlast a restart. The shell code could.
-2. **`ShellStep` and `step.sh` serve only peers of level 6,** and go with that level.
+2. **`ShellStep` and `step.sh` served only peers of level 6,** and went with that level.
 3. **Under Landlock alone, each rank is in a domain of its own,** so ranks cannot signal or trace each other or the script.
 4. **Ranks on other machines.** `RunningStep` knows a rank only by `EnteredCommand`'s methods and its listener, and those are the frames of `ExecFrame`. A remote rank needs that pair as an interface, a ticket from the member's worker, and `AsRank` in `EnterRun`. Its input must be copied, as that of several ranks is.
 5. **Workers with no pool key** need nothing new, since a step uses no token, API or message.

@@ -95,21 +95,6 @@ class Steps(SlurmTestCase):
         )
         self.assertEqual(printed.split(), ["2", "refused", "2", "refused"])
 
-    def test_a_job_on_a_peer_of_level_6_has_steps_during_a_roll(self) -> None:
-        """That peer sets no ALLOT_SLURM_SRUN, and its jobs have this srun."""
-        printed = self.job(
-            "-n2",
-            """srun() (
-                unset ALLOT_SLURM_SRUN
-                code=$(ALLOT_SLURM_OUTPUT=/dev/fd/3 allot slurm srun "$@" </dev/null 3>&1 >&2)
-                eval "$code"
-            )
-            echo stale >file
-            srun -l -o file printenv SLURM_PROCID; sort file
-            srun -n1 sh -c 'exit 3' 2>/dev/null || echo $?""",
-        )
-        self.assertEqual(printed, "0: 0\n1: 1\n3\n")
-
     def test_a_step_starts_though_the_peers_program_cannot_be_run_where_it_lies(self) -> None:
         """To a script, a folder that is mounted noexec looks the same."""
         code = 'chmod -x "$ALLOT_SLURM_SRUN"; srun srun -n1 echo nested; ls -A /dev/shm'

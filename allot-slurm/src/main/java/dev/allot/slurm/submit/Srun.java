@@ -61,11 +61,7 @@ public final class Srun implements SlurmProgram {
   @Override
   public int run(SlurmOptions given) throws IOException {
     if (caller.variable(SlurmCaller.OUTPUT_VARIABLE).isPresent()) {
-      String code =
-          caller.variable(SlurmCaller.SRUN_VARIABLE).isPresent()
-              ? JobShell.srun() + "allot_srun \"$@\"\n"
-              : new ShellStep(caller).inJob(given);
-      caller.out().print("#\n" + code);
+      caller.out().print("#\n" + JobShell.srun() + "allot_srun \"$@\"\n");
       return 0;
     }
     if (caller.variable(SlurmCaller.STEPS_VARIABLE).isPresent()
@@ -146,9 +142,7 @@ public final class Srun implements SlurmProgram {
 
   /** A job of its own has had its folder, variables and time limit from the pool already. */
   private String stepCode(SlurmOptions options) throws IOException {
-    return "if [[ -z ${%s:-} ]]; then\n%sfi\n"
-            .formatted(SlurmCaller.SRUN_VARIABLE, new ShellStep(caller).code(options, false))
-        + JobShell.srun()
+    return JobShell.srun()
         + "export %s=1\n".formatted(StepPlanner.NO_OPTIONS_VARIABLE)
         + JobVisit.step(options.only(each -> each.name().matches(OF_THE_STEP)));
   }
