@@ -70,7 +70,8 @@ public final class OutputRelays {
   public void interpose(int stream, String file) {
     CallList.Label relay = new CallList.Label();
     CallList.Label done = new CallList.Label();
-    var _ = OutputFiles.unlessRegular(list, stream, list.text(""), OutputFiles.AT_EMPTY_PATH, done);
+    // The task keeps the file itself, as under Slurm.
+    list.zero().then(done);
     int reading = list.words(0, 0);
     int writing = reading + Integer.BYTES;
     String purpose = "start the process that writes " + file;
