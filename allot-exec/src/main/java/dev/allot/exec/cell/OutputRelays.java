@@ -70,8 +70,7 @@ public final class OutputRelays {
   public void interpose(int stream, String file) {
     CallList.Label relay = new CallList.Label();
     CallList.Label done = new CallList.Label();
-    // The task keeps the file itself, as under Slurm.
-    list.zero().then(done);
+    var _ = OutputFiles.unlessRegular(list, stream, list.text(""), OutputFiles.AT_EMPTY_PATH, done);
     int reading = list.words(0, 0);
     int writing = reading + Integer.BYTES;
     String purpose = "start the process that writes " + file;
