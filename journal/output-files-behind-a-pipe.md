@@ -24,3 +24,25 @@ No flag of a descriptor protects its file from another `open`, so the task must 
 **Costs.** Each file takes one of the task's processes. The stream can no longer be sought in. A task that is killed outright loses what was in the pipe, at most 64 KiB. A write of over 64 KiB to a file that other tasks append to can be parted. At first so could one of over 4 KiB, which [a tester mended](trying-order-and-output-files.md).
 
 **Jobs of `sbatch`** open their files in their own shell, as only the peer knows `%N` or `%j`. They get the same relays [through the program for steps](steps-in-the-peer.md#a-scripts-own-output).
+
+## The pipe against the file itself
+
+The pipe brought two bugs of its own, [one with Node.js](bugs/node-js-cut-a-jobs-output.md) and [one for a script that reads its own file](bugs/a-job-missed-its-own-last-lines.md). So both ways were built, and real jobs printed 2 MB under each. The other way is the commit "Try giving a task its output file itself".
+
+| The script also has | The file itself | The pipe |
+| --- | --- | --- |
+| `echo >/dev/stderr`, `tee /dev/stderr`, `sort -o /dev/stdout`, `dd of=/dev/stdout`, or Python's `open("/dev/stdout", "w")` | All earlier output is erased, in 15 runs of 15. | whole |
+| Node.js in the background, which prints | whole | whole |
+| The same, if it only asks whether it has a terminal | whole | The output is cut, in 3 runs of 3. |
+| A look at its own last line | 0 of 1,200 looks miss it. | 19 of 4,800 miss it. |
+
+The pipe stays. That is a judgement, as a search of 507 shell scripts of Debian and conda-forge found neither a write to those names nor Node.js in the background. With the file, one common line anywhere in a job erases its output every time. What the pipe harms needs a rarer script, and `cat` at least prints an error.
+
+These might keep both, and were judged only by reading:
+
+| Option | Verdict |
+| --- | --- |
+| Bind `/dev/stdout` to a pipe in the cell's mounts | `prog -o /dev/stdout \| gzip` would lose its data. |
+| Catch each `open` that truncates, by seccomp | The watcher must read the caller's memory, and a signal could then interrupt any such `open`. |
+| A lease on the file, so that a reader waits for the relay | A frozen job would hold up its user's `cat`, and NFS grants few leases. |
+| Serve the file by FUSE | It alone would mend all four rows. It needs root and `/dev/fuse`, a mount for each task, and a round trip for each write. |

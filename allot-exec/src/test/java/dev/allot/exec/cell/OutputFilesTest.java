@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No attempt destroys what an earlier one wrote to the task's files. */
 class OutputFilesTest extends RunnerCase {
@@ -127,6 +128,30 @@ class OutputFilesTest extends RunnerCase {
 
     assertEnded(run(1), 0, "");
     assertThat(shared.resolve("out")).hasSize(1 + (8 << 20));
+  }
+
+  @Test
+  @ExpectedToFail("the relay undoes the flag only when bytes come, and may be too late then")
+  void norDoesOneThatPrintsNothing() {
+    String script =
+        "perl -MFcntl -e 'fcntl(STDOUT, F_SETFL, O_NONBLOCK)'; dd if=/dev/zero bs=1M count=1";
+
+    assertThat(runBesideALateRelay(script).code()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a write returns when it is in the pipe, and the relay copies it later")
+  void aTaskFindsItsOwnLastLineInItsFile() {
+    assertThat(runBesideALateRelay("echo last; grep -q last out").code()).isZero();
+  }
+
+  /** As on a busy machine, the relay gets no CPU for a moment. */
+  private Runner.Exit runBesideALateRelay(String script) {
+    String late =
+        "for p in $(cat /proc/$PPID/task/$PPID/children); do [ $p = $$ ] || {"
+            + " kill -STOP $p; until grep -q '^State:.T' /proc/$p/status; do :; done; }; done; ";
+    task.command(TestRunner.shell("a", late + script).command()).killLeftovers(true);
+    return run(1);
   }
 
   /** The pipe never fills, so the writes are whole, and the first must not wait for the second. */
