@@ -18,3 +18,7 @@
 **Options that were not built.** `sbatch` could put the arguments in its script, but other clients would stay as they were. The index could travel in a variable, but then each element has variables of its own, which costs the usual small array more.
 
 **Tests.** `ArrayStoriesTest.manyArgumentsAreStoredOnceAndReachEachElementAndItsRerun` and `anArrayThatExpandsTooFarIsRefusedAtOnce`, and `PieceWindowTest`.
+
+**On real peers, once.** The script holds, and its `sbatch` succeeds. Three peers that 0.9.0 had left dead in this way had stored nothing, and opened well on the new build. They refused the array at level 7, and took it after the finish.
+
+**What is left.** Cancelling that array took 11 s on crowded cores, while another lane's tasks took at most 0.2 s.
