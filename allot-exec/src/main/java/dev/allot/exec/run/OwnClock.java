@@ -13,7 +13,10 @@ final class OwnClock extends Ticker {
   private final LongSupplier keptFromCpuMs;
   private long nanos;
   private long lookedAtNanos;
-  private long unslowedNanos;
+
+  /** A recovered run has lost time before this clock began, so this may begin below 0. */
+  private long unslowedNanos = Long.MIN_VALUE;
+
   private boolean frozen;
   private boolean ended;
 
