@@ -33,7 +33,8 @@ final class LimitedQueues {
   /** A queue as it was when it was sorted. Its limit is 0 if it was kept back. */
   private record Far(TaskQueue queue, Turn turn, int limit, boolean withoutItem) {}
 
-  final Set<TaskQueue> near = new LinkedHashSet<>();
+  /** The oldest first, as they take their turns in the order in which they get permits. */
+  final Set<TaskQueue> near = new TreeSet<>(Comparator.comparingLong(queue -> queue.id));
 
   /** They have changed, and the next report finds their places. */
   private final SequencedSet<TaskQueue> unsorted = new LinkedHashSet<>();
