@@ -135,14 +135,18 @@ final class Elements {
     if (worst.error() == null) {
       return worst;
     }
+    long stored = answers.stream().filter(each -> each.error() == null).count();
     boolean partly =
-        worst.status() == Submission.Status.REFUSED
-            && answers.stream().anyMatch(each -> each.status() != Submission.Status.REFUSED);
+        stored > 0 || answers.stream().anyMatch(each -> each.status() == Submission.Status.UNKNOWN);
+    ApiError error = ofTheTask(worst.error());
+    if (stored > 0 && worst.status() == Submission.Status.CONFLICT) {
+      error =
+          new ApiError(
+              error.code(),
+              "%s; %d other elements are stored, and run".formatted(error.message(), stored));
+    }
     return new Submission(
-        worst.id(),
-        worst.key(),
-        partly ? Submission.Status.UNKNOWN : worst.status(),
-        ofTheTask(worst.error()));
+        worst.id(), worst.key(), partly ? Submission.Status.UNKNOWN : worst.status(), error);
   }
 
   private static ApiError ofTheTask(ApiError error) {

@@ -115,6 +115,16 @@ class ArrayStoriesTest {
   }
 
   @Test
+  void anArrayThatIsPartlyStoredIsNotCalledAConflict() {
+    send(TASK, "1-3");
+
+    Submission answer = send(TASK.toBuilder().script("#!/bin/sh").build(), "1-6");
+
+    assertThat(answer.status()).isEqualTo(Submission.Status.UNKNOWN);
+    assertThat(answer.error()).asString().contains("CONFLICT", "3 other elements are stored");
+  }
+
+  @Test
   void anArrayThatIsPartlyStoredIsNotCalledRefused() {
     stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, 4, null, 100L)));
 
