@@ -84,15 +84,34 @@ public final class JobNotices {
   /** Call it before a record is written. A rerun has notices of its own. */
   void follow(JobRecord record) {
     Subscription told = record.subscription;
-    if (told == null || record.mend != null || !record.over()) {
+    if (told == null || record.total().tasks() == told.toldOfTasks()) {
       return;
     }
+    JobRecord own = record;
+    if (record.mend != null) {
+      own = new JobRecord(record.row());
+      own.mend = null;
+    }
+    if (own.over()) {
+      tellEnd(record, record.state() == Job.State.SUCCEEDED ? Job.State.SUCCEEDED : own.state());
+    }
+  }
+
+  /** Call it before the job is linked to a rerun, which may mend it before it is over. */
+  void beforeRerun(JobRecord record) {
+    if (record.subscription != null && record.mend == null && record.state().ended()) {
+      tellEnd(record, record.state());
+    }
+  }
+
+  private void tellEnd(JobRecord record, Job.State end) {
+    Subscription told = requireNonNull(record.subscription);
     long tasks = record.total().tasks();
     if (tasks != told.toldOfTasks()) {
       record.subscription = told.endedWith(tasks);
-      boolean failed = record.state() != Job.State.SUCCEEDED;
-      if (told.events().contains("ended") || (failed && told.events().contains("failed"))) {
-        post(record, record.state(), tasks);
+      if (told.events().contains("ended")
+          || (end != Job.State.SUCCEEDED && told.events().contains("failed"))) {
+        post(record, end, tasks);
       }
     }
   }

@@ -319,6 +319,7 @@ public final class RecordStore {
       Repeats all = Repeats.union(before == null ? null : before.byState(), byState);
       long most =
           Longs.max(tasks, before == null ? 0 : before.tasks(), all == null ? 0 : all.tasks());
+      notices.beforeRerun(origin);
       origin.mend = RecordRow.Mend.by(rerun, most, all);
       origin.sealed = true;
       save(origin);

@@ -91,6 +91,23 @@ class JobNoticeStoriesTest {
   }
 
   @Test
+  void aJobThatIsRerunWhileItsCancelledTaskMayStillRunTellsOfItsEnd() {
+    SimulatedHost far = stage.pool.add(Stage.peers(1, 1, "far").asWorkerOnly());
+    stage.pool.start(far);
+    stage.world.runForMs(5_000);
+    stage.submit(1, sleep("j", 60_000).needs(List.of("far")).notifyTo("ann").build());
+    stage.world.runForMs(1_000);
+    far.machine().pause();
+    cancel(stage, "j");
+    stage.rerun("a", "j");
+    stage.world.runForMs(30_000);
+
+    assertThat(taken)
+        .map(notice -> notice.job() + " " + notice.state())
+        .containsExactly("j FAILED");
+  }
+
+  @Test
   void aNoticeThatIsRefusedIsTriedAgainAndHoldsUpNoOther() {
     takes = notice -> !notice.target().equals("away");
     IntStream.range(0, 20)
