@@ -70,6 +70,7 @@ final class TaskRun {
   private final @Nullable Long sleepMs;
   private final Consumer<Outcome> onEnd;
   private final RunClock clock;
+  private final LongSupplier leaseEndMicros;
   private final RunPace pace = new RunPace();
   private final List<Integer> lenders = new ArrayList<>(0);
 
@@ -111,6 +112,9 @@ final class TaskRun {
   private long killAtOwnMicros;
   private long killAtMicros = Long.MAX_VALUE;
 
+  /** The end of its grace period if it gets no CPU. Its peer's absence puts that off. */
+  private long stretchedUntilMicros;
+
   /** That it was told to end, why, and when. */
   private record Stop(Cause cause, String reason, int exitCode, RunClock.Reading told) {}
 
@@ -147,6 +151,7 @@ final class TaskRun {
     this.onEnd = onEnd;
     loop = context.loop();
     this.launch = launch;
+    this.leaseEndMicros = leaseEndMicros;
     taskId = launch.runName();
     sleepMs = launch.process().sleepMs();
     Long own = launch.policy().timeLimitMs();
@@ -552,16 +557,30 @@ final class TaskRun {
     if (first && graceMs > 0 && !inheritedStop) {
       process.terminate();
     }
-    killAtOwnMicros = first ? ownMicros(process) + graceMs * 1000 : killAtOwnMicros;
-    long mostMs = Math.min(withinMs, WorkerMessage.Check.MOST_GRACE_STRETCH * graceMs);
-    killAtMicros = Math.min(killAtMicros, loop.nowMicros() + mostMs * 1000);
+    if (first) {
+      killAtOwnMicros = ownMicros(process) + graceMs * 1000;
+      stretchGrace();
+    }
+    if (withinMs < Long.MAX_VALUE) {
+      killAtMicros = Math.min(killAtMicros, loop.nowMicros() + withinMs * 1000);
+    }
+
     enforceStop(process);
+  }
+
+  private void stretchGrace() {
+    long mostMs = WorkerMessage.Check.MOST_GRACE_STRETCH * launch.policy().graceMsOrDefault();
+    stretchedUntilMicros = loop.nowMicros() + mostMs * 1000;
   }
 
   /** Kills its processes after their grace period, and then gives up its files if it must. */
   private void enforceStop(Runner.Run run) {
     cancelTimer();
-    long leftMicros = Math.min(killAtOwnMicros - ownMicros(run), killAtMicros - loop.nowMicros());
+    if (disowned || loop.nowMicros() >= leaseEndMicros.getAsLong()) {
+      stretchGrace();
+    }
+    long lastMicros = Math.min(killAtMicros, stretchedUntilMicros);
+    long leftMicros = Math.min(killAtOwnMicros - ownMicros(run), lastMicros - loop.nowMicros());
     boolean over = phase() == Phase.ENDED;
     if (over && !mayGoOnStoring(run)) {
       run.abandon();

@@ -187,6 +187,21 @@ class TaskRunTest {
   }
 
   @Test
+  void aLongCutTakesNothingFromAGracePeriod() {
+    TaskRun run = start(COMMAND.toBuilder().graceMs(5_000L).build(), 1);
+    run.stop(Outcome.Cause.TIME_LIMIT, "", Long.MAX_VALUE);
+    leaseEndMicros = 1_000_000;
+    loop.runForMs(600_000);
+    run.endLapse();
+    leaseEndMicros = Long.MAX_VALUE;
+
+    loop.runForMs(3_900);
+    assertThat(calls).doesNotContain("kill");
+    loop.runForMs(200);
+    assertThat(calls).contains("kill");
+  }
+
+  @Test
   void aRunThatEndedWithinItsGraceGoesOnStoringItsFiles() {
     TaskRun run = start(COMMAND.toBuilder().timeLimitMs(2_000L).build(), 1);
     run.stop(Outcome.Cause.TIME_LIMIT, "", Long.MAX_VALUE);
