@@ -99,7 +99,7 @@ final class TaskRun {
   private boolean askedToKeep;
   private boolean savesItsStop;
 
-  /** An earlier process sent it the SIGTERM of its time limit. */
+  /** An earlier process stopped it at its time limit. */
   private boolean inheritedStop;
 
   private Loop.@Nullable Timer timer;
@@ -554,7 +554,7 @@ final class TaskRun {
       }
       return;
     }
-    if (first && graceMs > 0 && !inheritedStop) {
+    if (first && graceMs > 0) {
       process.terminate();
     }
     if (first) {

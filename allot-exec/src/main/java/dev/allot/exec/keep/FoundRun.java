@@ -43,6 +43,7 @@ public final class FoundRun {
   private final KeptRun.TimedProgress timed;
   private final List<byte[]> replies;
   private final boolean ended;
+  private final boolean terminated;
   private @Nullable Cell cell;
   private volatile @Nullable ImageLease image;
 
@@ -71,6 +72,7 @@ public final class FoundRun {
       throw new IOException("the data folder has moved");
     }
     steps = outcome == null ? saved.get(Slot.STEPS, KeptRun.Steps.class) : null;
+    terminated = saved.get(Slot.TERMINATED) != null;
     ended = ending != null || saved.get(Slot.LAST_REPLY) != null;
     replies =
         Stream.of(saved.get(Slot.MAIN_REPLY), saved.get(Slot.LAST_REPLY))
@@ -149,6 +151,11 @@ public final class FoundRun {
 
   public KeptRun.@Nullable Ending ending() {
     return ending;
+  }
+
+  /** Whether it has had SIGTERM, so that all its processes are in their grace period. */
+  public boolean terminated() {
+    return terminated;
   }
 
   /** Those of its cell that told of an end. */

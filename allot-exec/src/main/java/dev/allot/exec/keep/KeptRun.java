@@ -240,6 +240,10 @@ public final class KeptRun implements RunHandle {
     }
   }
 
+  public void saveTerminated() {
+    put(Slot.TERMINATED, SET);
+  }
+
   public void saveEnding(Ending end) {
     put(Slot.ENDING, Codec.PLAIN.encode(end));
   }

@@ -31,7 +31,10 @@ record RunSlots(Descriptor file) {
     MAIN_REPLY(7),
     LAST_REPLY(8),
     STEPS(9),
-    ENDING(10);
+    ENDING(10),
+    /** Not empty once it has had SIGTERM. */
+    @Since(8)
+    TERMINATED(11);
 
     final long offset;
 

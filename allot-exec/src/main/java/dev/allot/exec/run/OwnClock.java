@@ -11,6 +11,10 @@ import java.util.function.LongSupplier;
 final class OwnClock extends Ticker {
   private final Ticker inTouch;
   private final LongSupplier keptFromCpuMs;
+
+  /** Under earlier processes of its peer, before this clock began. */
+  private final long keptEarlierMs;
+
   private long nanos;
   private long lookedAtNanos;
 
@@ -23,6 +27,7 @@ final class OwnClock extends Ticker {
   OwnClock(Ticker inTouch, LongSupplier keptFromCpuMs) {
     this.inTouch = inTouch;
     this.keptFromCpuMs = keptFromCpuMs;
+    keptEarlierMs = keptFromCpuMs.getAsLong();
     lookedAtNanos = inTouch.read();
   }
 
@@ -57,7 +62,7 @@ final class OwnClock extends Ticker {
 
   /** The cost is measured a little late, and the clock must not go back for that. */
   private synchronized long readUnslowed() {
-    long lostNanos = TimeUnit.MILLISECONDS.toNanos(keptFromCpuMs.getAsLong());
+    long lostNanos = TimeUnit.MILLISECONDS.toNanos(keptFromCpuMs.getAsLong() - keptEarlierMs);
     unslowedNanos = Math.max(unslowedNanos, read() - lostNanos);
     return unslowedNanos;
   }

@@ -95,6 +95,7 @@ final class Supervision {
       started = true;
       held = true;
       frozen = true;
+      terminated = found.terminated();
       cpu.resume(found.parts(), found.gauges());
       limits.resume(found.gauges().peakBytes());
     }
@@ -444,7 +445,10 @@ final class Supervision {
         processes.signal(signal, spawn.livingMainPid(), spawn.hasServer());
       }
     }
-    if (desired.terminateWanted()) {
+    if (terminated && desired.terminateWanted()) {
+      // A second one might cut short what the first has begun.
+      desired.setTerminate(false);
+    } else if (desired.terminateWanted()) {
       long lookedAtNanos = System.nanoTime();
       if (!standsStill()) {
         // Looking at many processes must not take the CPU that they need in order to stop.
@@ -455,6 +459,7 @@ final class Supervision {
         return RETRY_NANOS;
       }
       terminated = true;
+      kept.saveTerminated();
       cpu.toldToEnd();
       desired.setTerminate(false);
     }

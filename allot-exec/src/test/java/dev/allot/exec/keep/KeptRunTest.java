@@ -61,6 +61,8 @@ class KeptRunTest extends RunnerCase {
     ENDED,
     /** It is kept only once {@code ready} is there. */
     LATE,
+    /** It has sent SIGTERM. */
+    TERMINATED,
     ENTERED,
     WARM,
     SLURM,
@@ -108,6 +110,19 @@ class KeptRunTest extends RunnerCase {
     crash(Kind.LATE, LONG_MS, leftover + AWAIT_GO + "echo last) & exit 7");
 
     assertEnded(takeOver().exit().join(), 7, "last\n");
+  }
+
+  @Test
+  void processesThatHaveHadSigtermGoOnSavingAndGetNoSecond() throws Exception {
+    String save = "echo term; sleep 0.2; : >saving; " + AWAIT_GO + "sleep 1.5; echo saved; exit";
+    crash(
+        Kind.TERMINATED, LONG_MS, "(trap '" + save + "' TERM; : >ready; sleep 600 & wait) & wait");
+
+    TestRunner.Started task = takeOver();
+    task.run().terminate();
+
+    assertThat(task.exit().join().output()).isEqualTo("term\nsaved\n");
+    assertThat(task.exit().join().killed()).isTrue();
   }
 
   @Test
@@ -281,6 +296,7 @@ class KeptRunTest extends RunnerCase {
     TaskRequest.Builder task = TestRunner.shell("a", script).toBuilder().cwd(work.toString());
     switch (kind) {
       case PLAIN, ENDED, LATE, ENTERED -> {}
+      case TERMINATED -> task.killLeftovers(true);
       case WARM ->
           task.command(List.of("/usr/bin/python3", "-Sc", SERVER)).forkServer("one").stdin(script);
       case SLURM, IN_STEP -> {
@@ -347,6 +363,10 @@ class KeptRunTest extends RunnerCase {
           assertThat(handle.holds()).isTrue();
         }
         case IN_STEP -> assertThat(handle.holds()).isFalse();
+        case TERMINATED -> {
+          task.run().terminate();
+          await(() -> Files.exists(work.resolve("saving")));
+        }
         case PLAIN, LATE, ENTERED, WARM ->
             assertThat(handle.visited()).isEqualTo(kind == Kind.ENTERED);
       }

@@ -9,7 +9,10 @@ import org.junit.jupiter.api.Test;
 
 class OwnClockTest {
   private long inTouchMs;
-  private long keptFromCpuMs;
+
+  /** As for a run that was slowed under its peer's last process. */
+  private long keptFromCpuMs = 40_000;
+
   private final OwnClock clock =
       new OwnClock(
           new Ticker() {
@@ -37,7 +40,7 @@ class OwnClockTest {
   void slowedTimeIsLeftOutWithoutGoingBack() {
     inTouchMs = 10;
     assertThat(clock.unslowed().read()).isEqualTo(10_000_000);
-    keptFromCpuMs = 6;
+    keptFromCpuMs += 6;
     assertThat(clock.unslowed().read()).isEqualTo(10_000_000);
     inTouchMs = 20;
     assertThat(clock.unslowed().read()).isEqualTo(14_000_000);
