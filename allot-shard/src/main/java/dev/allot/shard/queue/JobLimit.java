@@ -37,6 +37,9 @@ public final class JobLimit {
   /** Whether the issuer's last answer was that other tasks of the job have its permits. */
   boolean refused;
 
+  /** Whether its lane's turns are sorting its queues. */
+  boolean sorting;
+
   private final Predicate<TaskQueue> placeable;
   private final ItemTurns turns = new ItemTurns();
   private int queues;
@@ -146,9 +149,9 @@ public final class JobLimit {
     turns.granted(more);
   }
 
-  /** Does a step of what must precede a report, and answers whether that was all. */
-  boolean sortSome() {
-    return waiting.allNear() || waiting.sortSome(this::open);
+  void sortSome() {
+    waiting.sortSome(this::open);
+    lastReport = null;
   }
 
   JobPermitReport.Part report(int mostListed) {
@@ -156,7 +159,9 @@ public final class JobLimit {
       return lastReport;
     }
     List<TaskQueue> wereNear =
-        waiting.allNear() ? List.of() : waiting.advance(this::open, turns::anyPermitted);
+        waiting.allNear() || !waiting.sorted()
+            ? List.of()
+            : waiting.advance(this::open, turns::anyPermitted);
     reported = true;
     int keeps = Math.max(permits, inUse);
     List<JobPermitReport.Turn> next =

@@ -41,6 +41,9 @@ public final class JobLimits {
 
   private static final int LEAST_TURNS_PER_JOB = 4;
 
+  /** Of the jobs with many queues. The others sort theirs in their lanes' turns. */
+  private static final int SORTED_PER_REPORT = 4;
+
   private final int shard;
   private final long term;
   private final LongSupplier era;
@@ -194,6 +197,13 @@ public final class JobLimits {
     issuer(limit.home).reportSoon();
   }
 
+  private static void noteRefusal(JobLimit limit, boolean refused) {
+    if (limit.refused != refused) {
+      limit.refused = refused;
+      limit.waiting.near.forEach(queue -> queue.lanePart.waiting().update(queue));
+    }
+  }
+
   private void judgeStay(JobLimit limit) {
     limit.mayStay = limit.hasOrderToKeep() && (limit.mayStay || inOrder.size() < MOST_IN_ORDER);
     var _ = limit.mayStay ? inOrder.add(limit) : inOrder.remove(limit);
@@ -245,11 +255,29 @@ public final class JobLimits {
       }
     }
 
+    private void sortInTurns(JobLimit limit) {
+      limit.sorting = !limit.waiting.sorted();
+      if (!limit.sorting) {
+        reportSoon();
+        return;
+      }
+      turns.take(
+          limit.job.lane(),
+          "ordering a limited job",
+          () -> {
+            limit.sortSome();
+            sortInTurns(limit);
+          });
+    }
+
     private void report() {
+      int sortedHere = 0;
       for (JobLimit limit : limits.values()) {
-        if (!limit.sortSome()) {
-          turns.take(limit.job.lane(), "ordering a limited job", this::report);
-          return;
+        if (!limit.waiting.sorted() && !limit.sorting && sortedHere++ < SORTED_PER_REPORT) {
+          limit.sortSome();
+        }
+        if (!limit.waiting.sorted() && !limit.sorting) {
+          sortInTurns(limit);
         }
       }
       List<JobPermitReport.Part> parts = new ArrayList<>();
@@ -259,6 +287,8 @@ public final class JobLimits {
         judgeStay(limit);
         if (part.wants() > 0 || (part.next() != null && !part.next().isEmpty())) {
           parts.add(part);
+        } else {
+          noteRefusal(limit, false);
         }
       }
 
@@ -291,12 +321,8 @@ public final class JobLimits {
         JobLimit limit = limits.get(parts.get(i).job());
         if (limit != null) {
           limit.lacksItem = more.get(i) == JobPermitReport.LACKS_ITEM;
-          boolean refused =
-              more.get(i) == 0 && parts.get(i).keeps() == 0 && parts.get(i).limit() > 0;
-          if (limit.refused != refused) {
-            limit.refused = refused;
-            limit.waiting.near.forEach(queue -> queue.lanePart.waiting().update(queue));
-          }
+          noteRefusal(
+              limit, more.get(i) == 0 && parts.get(i).keeps() == 0 && parts.get(i).limit() > 0);
         }
         if (limit != null && more.get(i) > 0) {
           limit.granted(more.get(i), loop.nowMs());

@@ -95,12 +95,14 @@ final class LimitedQueues {
     unsorted.addAll(keptBack.stream().map(Far::queue).toList());
   }
 
-  /** Answers whether that was all. */
-  boolean sortSome(Predicate<TaskQueue> open) {
+  boolean sorted() {
+    return unsorted.isEmpty();
+  }
+
+  void sortSome(Predicate<TaskQueue> open) {
     for (int i = 0; i < SORTED_PER_STEP && !unsorted.isEmpty(); i++) {
       moveFar(unsorted.getFirst(), open);
     }
-    return unsorted.isEmpty();
   }
 
   /** Brings the first ones near, once all are sorted. Answers with those that were near before. */
@@ -122,8 +124,11 @@ final class LimitedQueues {
     return before;
   }
 
-  /** What a report says of the others: none may pass the first that is ready. */
+  /** What a report says of the others: none may pass the first that is, or may be, ready. */
   List<Turn> farTurns() {
+    if (!sorted()) {
+      return List.of(new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, 0, Turn.State.UNLISTED));
+    }
     List<Turn> turns = new ArrayList<>();
     keptBack.stream()
         .takeWhile(each -> ready.isEmpty() || ORDER.compare(each, ready.getFirst()) < 0)

@@ -149,6 +149,49 @@ class ItemOrderStoriesTest {
     assertThat(mostTurns.get()).isBetween(1, 40);
   }
 
+  @ParameterizedTest
+  @Tag("sweep")
+  @ValueSource(strings = {"priorities", "waits", "no items"})
+  void aJobWithAQueueForEachTaskKeepsItsLimitAndOrderThroughAHoldAndACrash(String kind) {
+    int tasks = 2_000;
+    if (kind.equals("waits")) {
+      stage.submit(
+          IntStream.rangeClosed(1, tasks)
+              .mapToObj(i -> TaskRequest.builder("b").job("prep" + i).sleepMs(1L).build())
+              .toList());
+    }
+    stage.submit(
+        IntStream.rangeClosed(1, tasks)
+            .mapToObj(
+                i ->
+                    switch (kind) {
+                      case "priorities" -> item(i).priority(tasks - i);
+                      case "waits" -> item(i).after(List.of("prep" + i));
+                      default -> item(i).key("k" + i).priority(tasks - i);
+                    })
+            .map(task -> task.sleepMs(2L).hold(true).build())
+            .toList());
+    stage.world.runForMs(5_000);
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), null, reply));
+    stage.world.runForMs(2_000);
+    int shard = requireNonNull(stage.view().poolConfig().lanes().leaf("a")).shards().getLast();
+    SimulatedHost owner = stage.replicas(shard).getFirst();
+    owner.machine().crash();
+    stage.world.runForMs(3_000);
+    stage.pool.start(owner);
+    stage.world.runForMs(90_000);
+
+    assertThat(stage.jobs("j")).map(Job::succeeded).containsExactly((long) tasks);
+    List<Stage.Run> runs = stage.runs(run -> "j".equals(run.request().job()));
+    for (int i = 1; i < runs.size(); i++) {
+      assertThat(runs.get(i).fromMs()).isGreaterThanOrEqualTo(runs.get(i - 1).toMs());
+    }
+    if (!kind.equals("no items")) {
+      assertThat(started()).isSorted();
+    }
+  }
+
   @Test
   @Tag("sweep")
   void limitedJobsThatHaveFinishedTakeNoOthersOrder() {
