@@ -14,6 +14,8 @@ final class JobCall {
   /** As long as new tasks wait at the {@link Intake}. */
   private static final long LONGEST_WAIT_TO_OPEN_MS = 1_000;
 
+  private static final int FEW_JOBS = 16;
+
   private final Shard shard;
   private final Request request;
   private final List<JobRef> jobs;
@@ -47,8 +49,10 @@ final class JobCall {
     }
   }
 
+  /** A cancel or a close begins by reading its job and that job's first reruns. */
   private boolean endsWork() {
     return request instanceof Request.SettleJobs
+        || (request instanceof Request.FindJobs && jobs.size() <= FEW_JOBS)
         || request instanceof Request.CloseJob
         || request instanceof Request.CancelJob
         || request instanceof Request.SetControl

@@ -79,11 +79,6 @@ public final class LaneTurns {
   }
 
   private void step(int lane, Line line) {
-    long restMs = line.urgent.isEmpty() ? costs.restMs(shard, lane) : 0;
-    if (restMs > 0) {
-      loop.afterMs(restMs, () -> askForTurn(lane, line));
-      return;
-    }
     if (line.urgent.isEmpty() && !mayWrite(line)) {
       putOff(lane, line);
       return;

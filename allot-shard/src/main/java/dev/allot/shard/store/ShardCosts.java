@@ -23,7 +23,6 @@ public final class ShardCosts {
   private static final long TROUBLE_FROM_MS = 1_000;
 
   private static final long REMEMBERED_MS = 60_000;
-  private static final int REST_PER_WORK = 10;
 
   /** Reading the thread's CPU time takes a system call. */
   private static final long CPU_READ_EVERY_MS = 10;
@@ -33,7 +32,6 @@ public final class ShardCosts {
   private static final class Cost {
     long sinceMs;
     long sumMs;
-    long restUntilMs = Long.MIN_VALUE;
     long troubledUntilMs = Long.MIN_VALUE;
     String words = "";
   }
@@ -80,7 +78,7 @@ public final class ShardCosts {
       LaneTree tree = lanes.get();
       boolean ofLane = source.lane != Lane.ROOT && tree.has(source.lane);
       cost.words =
-          "%s%d: a step of %s%s took %d ms. The machine is sound; cancel or close the job that causes this"
+          "%s%d: a step of %s%s took %d ms of CPU time. If this lasts, look for a job to cancel or close"
               .formatted(
                   LATE_FROM_WORK,
                   source.shard,
@@ -91,7 +89,6 @@ public final class ShardCosts {
         log.accept("this peer " + cost.words);
       }
       cost.troubledUntilMs = nowMs + REMEMBERED_MS;
-      cost.restUntilMs = nowMs + REST_PER_WORK * Math.min(cpuMs, TROUBLE_FROM_MS);
     }
   }
 
@@ -102,11 +99,5 @@ public final class ShardCosts {
   /** As words to follow this peer's name. */
   public List<String> troubles() {
     return costs.values().stream().filter(this::troubles).map(cost -> cost.words).toList();
-  }
-
-  /** For how long the lane's work that can wait must still rest on that shard. */
-  long restMs(int shard, int lane) {
-    Cost cost = costs.isEmpty() ? null : costs.get(new Source(shard, lane));
-    return cost == null || cost.restUntilMs <= loop.nowMs() ? 0 : cost.restUntilMs - loop.nowMs();
   }
 }

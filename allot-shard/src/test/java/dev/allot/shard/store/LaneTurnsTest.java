@@ -21,8 +21,9 @@ class LaneTurnsTest {
   private final List<String> logged = new ArrayList<>();
   private final List<String> done = new ArrayList<>();
   private final ShardCosts costs = new ShardCosts(loop, () -> lanes, logged::add);
-  private final LaneTurns turns =
-      new LaneTurns(3, new ShardBatch(new MemoryLog(), () -> {}), costs, loop);
+  private final MemoryLog log = new MemoryLog();
+  private final ShardBatch batch = new ShardBatch(log, () -> {});
+  private final LaneTurns turns = new LaneTurns(3, batch, costs, loop);
 
   @Test
   void neitherAnotherLaneNorACancelWaitsForALanesLine() {
@@ -37,7 +38,7 @@ class LaneTurnsTest {
   }
 
   @Test
-  void aLaneWhoseStepsAreLongIsNamedAndRestsButCanBeCancelled() {
+  void aLaneWhoseStepsAreLongIsNamedForAMinute() {
     for (int i = 0; i < 5; i++) {
       turns.meter(
           a,
@@ -47,17 +48,32 @@ class LaneTurnsTest {
             loop.stallMs(200);
           });
     }
-    turns.take(a, "letters", () -> done.add("letter"));
-    turns.take(b, "letters", () -> done.add("other"));
-    turns.takeFirst(a, "a cancel", () -> done.add("cancel"));
-    loop.runForMs(1_900);
 
-    assertThat(done).containsExactlyInAnyOrder("cancel", "other");
     assertThat(costs.troubles()).singleElement().asString().contains("shard 3", "lane a", "200 ms");
     assertThat(logged).hasSize(1);
     loop.runForMs(60_000);
-    assertThat(done).endsWith("letter");
     assertThat(costs.troubles()).isEmpty();
+  }
+
+  @Test
+  void aLaneThatWritesMuchWaitsForCommitsAndAnotherDoesNot() {
+    for (int i = 0; i < 10; i++) {
+      byte[] key = RowKeys.results(i);
+      turns.take(a, "letters", () -> batch.insert(key, new byte[300 << 10]));
+    }
+    turns.take(a, "letters", () -> done.add("last"));
+    loop.runForMs(10);
+    turns.take(b, "letters", () -> done.add("other"));
+    loop.runForMs(10);
+    assertThat(done).containsExactly("other");
+
+    for (int i = 0; i < 10; i++) {
+      batch.append();
+      log.commit();
+      loop.runForMs(10);
+    }
+    assertThat(done).endsWith("last");
+    assertThat(log.largestBatchBytes).isLessThan(400 << 10);
   }
 
   @Test
