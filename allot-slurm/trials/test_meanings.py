@@ -4,6 +4,8 @@ from slurm_pool import SlurmTestCase
 
 
 class Meanings(SlurmTestCase):
+    up_options = "--peers 3 --slots 4 -- --device gpu=4,5"
+
     def send(self, options: str) -> str:
         job = self.ok(f"sbatch --parsable {options}").strip()
         self.addCleanup(self.ok, f"scancel {job}")
@@ -59,6 +61,17 @@ class Meanings(SlurmTestCase):
     def test_an_exclusive_job_has_the_memory_of_all_its_cpus(self) -> None:
         job = self.send("-W -o out --exclusive --mem-per-cpu=50M --wrap 'echo $SLURM_MEM_PER_CPU'")
         self.assertEqual(self.ok(f"cat out; sacct -XnP -j {job} -o reqmem"), "50\n200M\n")
+
+    def test_it_has_all_its_machines_gpus_too(self) -> None:
+        code = "echo $SLURM_GPUS_ON_NODE $ALLOT_DEVICES_GPU"
+        self.ok(f"sbatch -W -o out --exclusive --gres=gpu:1 --wrap '{code}'")
+        self.assertEqual((self.work / "out").read_text(), "2 4,5\n")
+        # Only one of this pool's peers has them.
+        self.assertIn("--gres", self.bash("sbatch --test-only --exclusive --wrap true").stderr)
+
+    def test_a_rank_has_its_own_steps_count_of_tasks(self) -> None:
+        self.ok("sbatch -W -o out -n1 -c2 --wrap 'srun -n2 -c1 printenv SLURM_TASKS_PER_NODE'")
+        self.assertEqual((self.work / "out").read_text(), "2\n2\n")
 
     def test_a_job_is_shown_with_its_lanes_time_limit(self) -> None:
         job = self.send("-H -A brief --wrap true")

@@ -2,7 +2,7 @@
 
 import base64
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from typing import Any, Literal
 
@@ -14,6 +14,7 @@ Stream = Literal["stdout", "stderr"]
 _TAIL_BYTES = 4096
 _LISTS = {"command", "needs", "after", "after_any", "after_failure"}
 _LISTS |= {"mounts", "send", "collect", "may_collect", "input_from"}
+_LISTS |= {"hosts", "exclude_hosts", "notify_on"}
 
 # The codes of errors that may pass.
 TRANSIENT = ("unavailable", "lane_full", "internal")
@@ -120,6 +121,12 @@ class TaskRequest:
     notify_to: str | None = None
     notify_on: Sequence[str] | None = None
     machines: int | None = None
+
+    def __post_init__(self) -> None:
+        """An iterator would be empty when the task is read or sent again."""
+        for name in _LISTS:
+            if (value := getattr(self, name)) is not None and isinstance(value, Iterator):
+                object.__setattr__(self, name, list(value))
 
     @property
     def awaited_jobs(self) -> list[str]:

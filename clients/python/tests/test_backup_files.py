@@ -154,7 +154,9 @@ class BackupFilesTest(unittest.TestCase):
         pool, send = self.client(), _backup_files._send
         with zipfile.ZipFile(self.folder / "pool.backup") as archive:
             original = json.loads(archive.read("manifest.json"))["head"]["pool"]
-            listed = [line.split()[::-1] for line in archive.read("objects.txt").decode().splitlines()]
+            listed = [
+                line.split()[::-1] for line in archive.read("objects.txt").decode().splitlines()
+            ]
             data = {digest: archive.read(_backup_files.name_of(digest)) for _, digest in listed}
         seen: set[tuple[str, str]] = set()
 
@@ -165,7 +167,10 @@ class BackupFilesTest(unittest.TestCase):
             return send(transport, method, target, body)
 
         for _ in range(len(listed) + 3):
-            with mock.patch.object(_backup_files, "_send", once_more), contextlib.suppress(InterruptedError):
+            with (
+                mock.patch.object(_backup_files, "_send", once_more),
+                contextlib.suppress(InterruptedError),
+            ):
                 objects = [(key, digest) for key, digest in listed]
                 _backup_files.restore(pool._transport, original, objects, data.__getitem__)
                 break

@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+import unittest
 from collections.abc import Iterator
 
 from allot import Client, TaskRequest
@@ -37,6 +38,11 @@ class ExecutorJobTest(SharingTestCase):
             with self.subTest(ending):
                 job = self.python(START + ending, self.scratch).communicate()[0].split()[0]
                 self.assertEqual(self.state_of(job), state)
+
+    @unittest.expectedFailure  # Python tells its exit handlers no exit code.
+    def test_so_does_a_failing_exit_with_no_shutdown(self) -> None:
+        job = self.python(START + "sys.exit(1)", self.scratch).communicate()[0].split()[0]
+        self.assertEqual(self.state_of(job), "failed")
 
     def test_an_executor_may_live_inside_an_except_block(self) -> None:
         try:

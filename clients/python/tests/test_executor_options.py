@@ -18,6 +18,7 @@ class ExecutorOptionsTest(unittest.TestCase):
 
     def test_each_field_of_its_request(self) -> None:
         lists = "needs after after_any after_failure send collect may_collect input_from mounts"
+        lists += " hosts exclude_hosts notify_on"
         samples: dict[str, Any] = {name: ["a"] for name in lists.split()}
         samples |= {name: {"a": "1"} for name in ("env", "first_sender", "devices", "tags")}
         plain, refused = self.request(TaskRequest("batch")), []
@@ -31,6 +32,11 @@ class ExecutorOptionsTest(unittest.TestCase):
                 self.assertNotEqual(sent, getattr(plain, name), name)
         expected = "command key sleep_ms stdin at_most_once script stdout followed fork_server"
         self.assertEqual(refused, expected.split())
+
+    def test_an_iterator_in_its_request_serves_every_call(self) -> None:
+        after: Any = iter(["first"])
+        tasks = TaskRequest("batch", after=after)
+        self.assertEqual([self.request(tasks).to_json()["after"] for _ in "12"], [["first"]] * 2)
 
     def test_each_argument(self) -> None:
         samples = {

@@ -60,6 +60,12 @@ class SurroundingsTest(SharingTestCase):
                     with self.assertRaisesRegex(AllotError, f"does not share .* {folder[0]};"):
                         future.result(PATIENCE_S)
 
+    @unittest.expectedFailure  # Python has no audit event for `stat`.
+    def test_so_does_one_that_only_asks_for_a_file_there(self) -> None:
+        with mock.patch("allot._call_pickle.identify_folder", return_value=("/no/such", 1, "")):
+            future = self.executor().submit(Path("data/a").exists)
+        self.assertRaises(AllotError, future.result, PATIENCE_S)
+
     @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
     def test_a_write_to_a_mapped_file_fails(self) -> None:
         import numpy as np

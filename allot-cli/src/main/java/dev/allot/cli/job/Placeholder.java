@@ -57,6 +57,8 @@ public record Placeholder(String text, boolean chosen, Set<String> typedVariable
                                 input.item()))
                     .toList())
         .needs(fill(template.needs(), item))
+        .hosts(fill(template.hosts(), item))
+        .excludeHosts(fill(template.excludeHosts(), item))
         .after(fill(template.after(), item))
         .afterAny(fill(template.afterAny(), item))
         .afterFailure(fill(template.afterFailure(), item))

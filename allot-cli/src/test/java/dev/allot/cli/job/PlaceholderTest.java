@@ -24,6 +24,17 @@ class PlaceholderTest {
   private static final Placeholder ATS = new Placeholder("@@", true, Set.of());
 
   @Test
+  void itStandsForAMachineToo() {
+    TaskRequest template =
+        TaskRequest.builder("batch").hosts(List.of("{}")).excludeHosts(List.of("old-{}")).build();
+
+    TaskRequest filled = BRACES.fill(template, "a");
+
+    assertThat(filled.hosts()).containsExactly("a");
+    assertThat(filled.excludeHosts()).containsExactly("old-a");
+  }
+
+  @Test
   void everySourceFillsEveryTypedField() throws IOException {
     TaskRequest template =
         TaskRequest.builder("batch")

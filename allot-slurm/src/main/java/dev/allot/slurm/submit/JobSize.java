@@ -7,6 +7,8 @@ import dev.allot.api.TaskRequest;
 import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.common.SlurmError;
 import dev.allot.slurm.common.SlurmOptions;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -124,15 +126,6 @@ record JobSize(
                 options.count("mincpus").orElse(1)));
 
     SlurmOptions.Setting memory = options.lastOf("mem", "mem-per-cpu", "mem-per-gpu").orElse(null);
-    long memoryMb =
-        memory == null
-            ? 0
-            : megabytes(memory)
-                * switch (memory.name()) {
-                  case "mem-per-cpu" -> bounded(cpus, 1);
-                  case "mem-per-gpu" -> gpus;
-                  default -> 1L;
-                };
     int allTasks = options.count("ntasks").orElse(bounded((long) tasks * machines, 1));
     checkDistribution(options, machines, allTasks);
     boolean allMemory = memory != null && megabytes(memory) == 0;
@@ -140,7 +133,7 @@ record JobSize(
         machines,
         allTasks,
         bounded(cpus, 1),
-        bounded(memoryMb, 0),
+        memoryMb(options, cpus, gpus),
         allMemory || options.has("exclusive"),
         devices,
         models);
@@ -158,17 +151,44 @@ record JobSize(
     }
   }
 
-  /** 0 unless {@code --mem-per-cpu} counts. */
-  static int memoryOfCpuMb(SlurmOptions options) {
-    return options
-        .lastOf("mem", "mem-per-cpu", "mem-per-gpu")
-        .filter(memory -> memory.name().equals("mem-per-cpu"))
-        .map(JobSize::megabytes)
-        .orElse(0);
+  /**
+   * With {@code --exclusive} it gets whichever of these peers is free, and all of it. So it takes
+   * the devices that they all have, and the memory for the CPUs of the largest that has so much.
+   */
+  JobSize withAllOf(List<Peers.Peer> peers, SlurmOptions options) {
+    Map<String, Integer> common = new TreeMap<>(peers.getFirst().devices());
+    for (Peers.Peer peer : peers) {
+      common.replaceAll((kind, count) -> Math.min(count, peer.devices().getOrDefault(kind, 0)));
+    }
+    common.values().removeIf(count -> count == 0);
+    return peers.stream()
+        .map(peer -> memoryMb(options, peer.slots(), common.getOrDefault(GPU, 0)))
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .map(mb -> new JobSize(machines, tasks, cpus, mb, exclusive, common, models))
+        .reduce(
+            (large, small) ->
+                peers.stream().filter(large::fits).count() >= machines ? large : small)
+        .orElseThrow();
   }
 
-  JobSize withMemoryMb(long mb) {
-    return new JobSize(machines, tasks, cpus, bounded(mb, 0), exclusive, devices, models);
+  boolean takesAllDevicesOf(Peers.Peer peer) {
+    return peer.devices().entrySet().stream()
+        .allMatch(kind -> kind.getValue() <= devices.getOrDefault(kind.getKey(), 0));
+  }
+
+  private static int memoryMb(SlurmOptions options, long cpus, long gpus) {
+    SlurmOptions.Setting memory = options.lastOf("mem", "mem-per-cpu", "mem-per-gpu").orElse(null);
+    return memory == null
+        ? 0
+        : bounded(
+            megabytes(memory)
+                * switch (memory.name()) {
+                  case "mem-per-cpu" -> bounded(cpus, 1);
+                  case "mem-per-gpu" -> gpus;
+                  default -> 1L;
+                },
+            0);
   }
 
   /** The pool names its own, lower limits. */
@@ -195,7 +215,7 @@ record JobSize(
     return counts;
   }
 
-  private static int megabytes(SlurmOptions.Setting memory) {
+  static int megabytes(SlurmOptions.Setting memory) {
     Matcher parts = MEMORY.matcher(memory.value());
     if (!parts.matches()) {
       throw SlurmError.invalid(memory.name(), memory.value());

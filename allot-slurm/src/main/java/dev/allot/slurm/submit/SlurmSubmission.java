@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -168,23 +167,17 @@ final class SlurmSubmission {
               .orElse(size);
     }
     NodeChoice nodes = NodeChoice.of(options, size, caller.client());
-    int eachMb = JobSize.memoryOfCpuMb(options);
-    if (!size.exclusive() || eachMb == 0) {
+    if (!options.has("exclusive")) {
       return nodes;
     }
-    // It gets all of a machine's CPUs, so it needs the memory of the largest that it may get.
     List<Peers.Peer> peers =
         caller.client().peers().withGone().stream()
             .filter(peer -> nodes.allows(peer) && size.fits(peer))
             .toList();
-    size =
-        peers.stream()
-            .map(peer -> size.withMemoryMb((long) eachMb * peer.slots()))
-            .sorted(Comparator.comparingInt(JobSize::memoryMb).reversed())
-            .reduce(
-                (large, small) ->
-                    peers.stream().filter(large::fits).count() >= size.machines() ? large : small)
-            .orElse(size);
+    size = size.withAllOf(peers, options);
+    if (peers.stream().anyMatch(peer -> !size.takesAllDevicesOf(peer))) {
+      warn.accept("--exclusive gives only the devices that all its machines have; ask with --gres");
+    }
     return NodeChoice.of(options, size, caller.client());
   }
 
@@ -264,11 +257,9 @@ final class SlurmSubmission {
             memory -> {
               switch (memory.name()) {
                 case "mem-per-cpu" ->
-                    variables.put(
-                        "SLURM_MEM_PER_CPU", Integer.toString(JobSize.memoryOfCpuMb(options)));
+                    variables.put("SLURM_MEM_PER_CPU", Integer.toString(JobSize.megabytes(memory)));
                 case "mem-per-gpu" ->
-                    variables.put(
-                        "SLURM_MEM_PER_GPU", Integer.toString(size.memoryMb() / size.gpus()));
+                    variables.put("SLURM_MEM_PER_GPU", Integer.toString(JobSize.megabytes(memory)));
                 default -> variables.put("SLURM_MEM_PER_NODE", Integer.toString(size.memoryMb()));
               }
             });

@@ -246,6 +246,7 @@ public final class StepPlan {
     if (!options.has("preserve-env") && !onOwnTerminal()) {
       List.of("SLURM_NTASKS", "SLURM_NPROCS").forEach(name -> own.put(name, ranks));
       own.put("SLURM_NNODES", "" + size.machines());
+      own.put("SLURM_TASKS_PER_NODE", size.tasksPerNode());
       if (!isJob(variables) && size.tasks() % size.machines() == 0) {
         // Lightning needs it, and `allot submit` has no option that would set it.
         own.put("SLURM_NTASKS_PER_NODE", "" + size.tasksOn(0));
