@@ -10,4 +10,4 @@ Id: ranks-4 of 0.9.0. A model tester of the workers found it.
 
 **Test.** `StepStreamsTest.aFreezeDoesNotUseUpTheTimeOfAFilterThatARankLeaves`, which fails with the machine's clock. The shortest time limit is a minute, so only the tester's script tries that.
 
-**The fix had a bug** (phase-3, from a model tester of these fixes). After a restart of its peer, that clock stood for as long as the job had ever been slowed. It never goes back, and began at 0, while a recovered run's lost time put its true value below 0. It now begins at its true value. `UnslowedClockTest` failed before.
+**The fix had a bug** (phase-2, from a model tester of these fixes). After a restart of its peer, that clock stood for as long as the job had ever been slowed. It never goes back, and began at 0, while a recovered run's lost time put its true value below 0. It now begins at its true value. `UnslowedClockTest` failed before.
