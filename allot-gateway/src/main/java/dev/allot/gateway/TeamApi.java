@@ -56,6 +56,7 @@ import dev.allot.shard.audit.AuditFilter;
 import dev.allot.view.JoinTerms;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -88,7 +89,8 @@ public final class TeamApi implements PoolApi {
    * The running task whose token this is.
    *
    * @param confined the token works only for that task, and not in its whole lane
-   * @param visible the subtree of the token that it comes from
+   * @param visible where its tasks may name jobs: its lane, or its sender's subtree if that is its
+   *     source
    */
   private record Holder(Task task, boolean confined, String visible) {}
 
@@ -113,13 +115,14 @@ public final class TeamApi implements PoolApi {
         task.submitter() == null
             ? null
             : new Sender(task.submitter(), requireNonNull(team.sender).account());
+    String visible = Objects.equals(sender, team.sender) ? team.subtree : task.lane();
     return new TeamApi(
         team.pool,
         task.lane(),
         team.readOnly,
         sender,
         team.suspended,
-        new Holder(task, confined, team.subtree));
+        new Holder(task, confined, visible));
   }
 
   private TeamApi(

@@ -117,6 +117,20 @@ class DerivedTokensTest extends JoinedPool {
   }
 
   @Test
+  void theAdminsRerunShowsATeamsJobNoOtherLane() throws Exception {
+    letJobsSubmit();
+    accepted(admin, "{\"lane\": \"b\", \"job\": \"payroll\", \"sleep_ms\": 1}");
+    cancelled(slurmJob(tokens.get("ann"), inJob("j")));
+    String follower = "{\"tasks\": [{\"lane\": \"a\", \"sleep_ms\": 1, \"after\": [\"payroll\"]}]}";
+
+    HttpResponse<String> answer = post(tokenOf(rerun("(admin)", "j")), "/v1/tasks", follower);
+
+    assertThat(answer.statusCode())
+        .isNotEqualTo(200)
+        .isEqualTo(post(tokens.get("ann"), "/v1/tasks", follower).statusCode());
+  }
+
+  @Test
   void aTokensHashIsNoToken() throws Exception {
     String claim =
         "\"env\": {\"ALLOT_TOKEN\": \"%s\"}".formatted(AttemptToken.standInFor(Tokens.hash(admin)));
