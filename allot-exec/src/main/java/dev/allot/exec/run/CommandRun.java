@@ -514,7 +514,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
     lease = images.take(launch, files);
     try {
-      image = lease.await(this::stopWanted);
+      image = lease.await(this::lookAtFiles);
       return image != null;
     } catch (ImageFailure e) {
       throw new CannotRun("its image cannot be used: " + e.getMessage());
@@ -532,7 +532,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     if (files == null) {
       throw new FileSupply.Away("this peer has no --file-store");
     }
-    var staged = new Staging(files, launch, this::stopWanted);
+    var staged = new Staging(files, launch, this::lookAtFiles);
     staging = staged;
     if (found != null) {
       staged.setPlaced(found.parts().inputBytes());
@@ -572,6 +572,12 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
     int code = desired.killWanted() ? Spawn.KILLED : 128 + Linux.SIGTERM;
     return new Runner.Exit(code, "", "", null, 0, 0, null, true, true, 0, 0, 0);
+  }
+
+  /** Answers whether to stop moving them. */
+  private boolean lookAtFiles() {
+    times.lookAtFiles(files != null && files.keepsWaiting());
+    return stopWanted();
   }
 
   private boolean stopWanted() {

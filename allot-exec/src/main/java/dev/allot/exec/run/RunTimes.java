@@ -95,6 +95,8 @@ final class RunTimes {
 
   /** So is the time from its end until its files are stored, but for its peer's absence. */
   synchronized void beginStoring() {
+    // A task that had nothing to fetch was last seen before its command.
+    filesSeenAtNanos = 0;
     storing = endedAtNanos != 0;
     unseenNanos = Math.clamp(backAtNanos - endedAtNanos, 0, backAtNanos - leftAtNanos);
     if (storing && unseenNanos > 0) {

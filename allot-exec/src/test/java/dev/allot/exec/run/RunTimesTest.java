@@ -34,6 +34,21 @@ class RunTimesTest {
         .isLessThanOrEqualTo(times.spanMicros() / 1000 + 2);
   }
 
+  @Test
+  void aCommandBetweenTwoLooksAtFilesIsNoStall() throws Exception {
+    var times = new RunTimes(new LeaseTimer(true));
+    times.ask();
+    times.lookAtFiles(false);
+    times.begin();
+    long beforeMicros = times.heldUpMicros();
+    TimeUnit.MILLISECONDS.sleep(STALL_MS);
+    var _ = times.end(TimeUnit.MILLISECONDS.toNanos(STALL_MS));
+    times.beginStoring();
+    times.endStoring();
+
+    assertThat(times.heldUpMicros()).isLessThanOrEqualTo(beforeMicros);
+  }
+
   private static void stallFiles(RunTimes times, boolean ofStore) throws InterruptedException {
     int looks = ofStore ? 20 : 1;
     times.lookAtFiles(false);
