@@ -8,7 +8,7 @@ Id: review-4 of 0.9.0. A model reviewer found it.
 
 **Fix.** From level 8 each lane has its own line, which waits only until the older, shared one is empty. A receiver takes letters one by one in their lane's turns, which commits pace. A verdict that leaves a parked queue waiting only rewrites its row.
 
-**A wrong guess.** Lines and turns alone seemed enough, but pipelines still took up to 6.4 s and 2.6 s in two runs, with medians of 0.6 and 0.8 s. A profile showed that two thirds of the time went into writing, copying and storing what the turns had caused. With the pacing and the lighter verdicts, which were not measured apart, the median was 0.12 s and the worst 1.0 s. Other work shared the cores in all three runs.
+**A wrong guess.** Lines and turns alone seemed enough, but pipelines still took up to 6.4 s and 2.6 s in two runs, with medians of 0.6 and 0.8 s. A profile showed only a quarter of the time inside the turns. Most of the rest went into writing, copying and storing what they had caused. With the pacing and the lighter verdicts, which were not measured apart, the median was 0.12 s and the worst 1.0 s. Other work shared the cores in all three runs.
 
 **Still open.** One peer was passed over in that last run, while the requests of 50,000 waits came in. The longest steps were then 40 to 70 ms, most of them in the peer that took the request, and collections of garbage took up to 90 ms.
 
