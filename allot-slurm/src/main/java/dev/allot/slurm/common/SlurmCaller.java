@@ -34,9 +34,6 @@ public record SlurmCaller(
   /** Set in a job. Names the folder of its script, which lies in its scratch folder. */
   public static final String STEPS_VARIABLE = "ALLOT_SLURM_STEPS";
 
-  /** The srun that 0.8.0 installs sets it, and runs the shell code that is printed there. */
-  public static final String OUTPUT_VARIABLE = "ALLOT_SLURM_OUTPUT";
-
   /** Set in a job by its peer. Names the program that asks the peer for a step. */
   public static final String SRUN_VARIABLE = "ALLOT_SLURM_SRUN";
 

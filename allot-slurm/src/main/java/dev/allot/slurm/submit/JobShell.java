@@ -98,7 +98,7 @@ public final class JobShell {
 
   /**
    * Becomes the command, with pipes in place of those files, since a script that opened /dev/stderr
-   * would otherwise empty them. A peer of 0.8.0 cannot do that.
+   * would otherwise empty them. Where no folder allows programs, it has the files themselves.
    */
   static String execBehindRelays(String command) throws IOException {
     return resource("runnable.sh")
@@ -106,7 +106,7 @@ public final class JobShell {
             .formatted(SlurmCaller.RELAY_OPTION, command);
   }
 
-  /** A script of 0.8.0's sbatch, with those pipes too. Any other is returned as it is. */
+  /** A stored script of 0.8.0's sbatch, with those pipes too. Any other is returned as it is. */
   public static String withRelays(String script) throws IOException {
     int lastLine = script.lastIndexOf("\nexec ") + 1;
     return script.contains(OLD_PROLOGUE) && script.endsWith(" \"$allot_script\" \"$@\"\n")

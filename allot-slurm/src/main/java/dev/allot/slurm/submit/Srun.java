@@ -60,10 +60,6 @@ public final class Srun implements SlurmProgram {
 
   @Override
   public int run(SlurmOptions given) throws IOException {
-    if (caller.variable(SlurmCaller.OUTPUT_VARIABLE).isPresent()) {
-      caller.out().print("#\n" + JobShell.srun() + "allot_srun \"$@\"\n");
-      return 0;
-    }
     if (caller.variable(SlurmCaller.STEPS_VARIABLE).isPresent()
         && caller.variable("SLURM_JOB_ID").isPresent()) {
       throw new SlurmError("inside a job, use the srun that `allot slurm install` writes");

@@ -17,7 +17,6 @@ import dev.allot.slurm.common.ShellText;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmError;
 import java.io.BufferedOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
@@ -45,9 +44,8 @@ public final class SlurmCommand extends Subcommand {
   @Override
   public boolean canShareJvm() {
     return SlurmTool.named(name)
-            .filter(tool -> tool != SlurmTool.SRUN && tool != SlurmTool.SALLOC)
-            .isPresent()
-        && host().variable(SlurmCaller.OUTPUT_VARIABLE).isEmpty();
+        .filter(tool -> tool != SlurmTool.SRUN && tool != SlurmTool.SALLOC)
+        .isPresent();
   }
 
   @Override
@@ -58,12 +56,7 @@ public final class SlurmCommand extends Subcommand {
     SlurmTool tool =
         SlurmTool.named(name).orElseThrow(() -> usage("there is no Slurm command '" + name + "'"));
     Stdio stdio = host().stdio();
-    String file = host().variable(SlurmCaller.OUTPUT_VARIABLE).orElse(null);
-    var out =
-        new PrintStream(
-            new BufferedOutputStream(file == null ? stdio.out() : new FileOutputStream(file)),
-            false,
-            UTF_8);
+    var out = new PrintStream(new BufferedOutputStream(stdio.out()), false, UTF_8);
     var caller =
         new SlurmCaller(
             host().environment(),
