@@ -17,10 +17,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every event in every phase of a preemptible run, on each of its machines. `PhaseTest` has the
@@ -97,12 +99,7 @@ class PhaseStoriesTest {
               .getFirst()
               .<Task>call((api, reply) -> api.cancel(id, reply), Reply.of(_ -> {}, _ -> {}));
       case EVICTION -> {
-        // A lane is evicted only if it borrows, and keeps most of its due.
-        stage.submit(1, Stage.sleep("a", 3_600_000, 0, 40, "plain"));
-        if (where == Where.ALONE) {
-          stage.submit(1, GpuTasks.of("a", 2, 1).sleepMs(3_600_000L).build());
-        }
-        stage.world.runForMs(2_000);
+        fillThePool(where);
         stage.submit(8, lender(host));
       }
       case DRAIN -> host.leave(() -> {});
@@ -160,6 +157,55 @@ class PhaseStoriesTest {
     stage.world.runForMs(3_000);
     assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
     assertThat(stage.task(id).attempts()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFurtherMachinesEvictionCountsOnlyIfTheStalledFirstHadNotFinished(boolean finishes) {
+    String id =
+        stage
+            .submit(
+                1,
+                command("a", "sleep", finishes ? "10" : "100")
+                    .machines(2)
+                    .preemptible(true)
+                    .build())
+            .getFirst();
+    stage.world.runForMs(7_500);
+    fillThePool(Where.FURTHER);
+    SimulatedHost first = hostOf(id, Where.FIRST);
+    first.machine().pause();
+    stage.world.runForMs(600);
+    stage.submit(1, lender(hostOf(id, Where.FURTHER)));
+    stage.world.runForMs(2_000);
+    first.machine().resume();
+    stage.world.runForMs(150_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(stage.task(id).attempts()).isEqualTo(finishes ? 1 : 2);
+  }
+
+  @Test
+  void aGpuThatAnEndedRunHasLentIsNotFreedAgainAfterACrash() {
+    SimulatedHost host = hostOf(reach(When.VACATED, Where.ALONE), Where.ALONE);
+    TaskRequest next =
+        command("b", "sleep", "600").slots(1).memoryMb(200).needs(host.group().labels()).build();
+    List<String> both = stage.submit(2, next);
+    stage.world.runForMs(10_000);
+    host.machine().crash();
+    stage.pool.start(host);
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.states(both)).containsExactly(Task.State.RUNNING, Task.State.WAITING);
+  }
+
+  /** A lane is evicted only if it borrows, and keeps most of its due. */
+  private void fillThePool(Where where) {
+    stage.submit(1, Stage.sleep("a", 3_600_000, 0, 40, "plain"));
+    if (where == Where.ALONE) {
+      stage.submit(1, GpuTasks.of("a", 2, 1).sleepMs(3_600_000L).build());
+    }
+    stage.world.runForMs(2_000);
   }
 
   private String reach(When when, Where where) {
