@@ -412,6 +412,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     Attempt(Launch launch, @Nullable FoundRun found) {
       awaitsFiles = found != null && launch.process().files() != null;
       atMostOnce = launch.policy().runsAtMostOnce();
+      KeptRun kept = found == null ? new KeptRun(background, log) : found.kept;
+      kept.setLeft(() -> leavesRuns);
 
       run =
           new CommandRun(
@@ -424,7 +426,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
               files,
               images,
               farRanks,
-              found == null ? new KeptRun(background, log) : found.kept,
+              kept,
               found);
       output = run.output();
     }

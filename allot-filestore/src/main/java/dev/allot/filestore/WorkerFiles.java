@@ -112,16 +112,21 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
     return ofTransfers.nanos() >= WatchedStore.QUIET_NANOS;
   }
 
+  /** A run that is recovered or orphaned may end while this peer has no view. */
+  private boolean mayHaveStore() {
+    return pool.view() == null || pool.hasFileStore();
+  }
+
   @Override
   public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
-    return pool.hasFileStore()
+    return mayHaveStore()
         ? tasks.fetch(launch, wanted, owner, into)
         : none.fetch(launch, wanted, owner, into);
   }
 
   @Override
   public Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait) {
-    return pool.hasFileStore()
+    return mayHaveStore()
         ? tasks.collect(launch, folder, seenAs, onWait)
         : none.collect(launch, folder, seenAs, onWait);
   }
@@ -133,12 +138,12 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
 
   @Override
   public boolean mayVanish() {
-    return pool.hasFileStore();
+    return mayHaveStore();
   }
 
   @Override
   public List<EndedStream> keepOutput(List<EndedStream> streams) {
-    return pool.hasFileStore() ? copies.keep(streams) : List.of();
+    return mayHaveStore() ? copies.keep(streams) : List.of();
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class KeptRun implements RunHandle {
   private volatile boolean barred;
   private volatile boolean ending;
   private volatile boolean awaitsStore;
+  private volatile BooleanSupplier left = () -> false;
   private volatile BooleanSupplier visited = () -> false;
   private @Nullable CellMaker maker;
   private @Nullable Gauges gauges;
@@ -195,8 +197,21 @@ public final class KeptRun implements RunHandle {
     awaitsStore = true;
   }
 
+  /** Says how to know that this process is about to end, and leaves its runs to the next. */
+  public void setLeft(BooleanSupplier test) {
+    left = test;
+  }
+
+  /** What fails as the process ends is not the run's end, so its thread must go no further. */
+  private void stopIfLeft() {
+    while (begun() && left.getAsBoolean()) {
+      LockSupport.park();
+    }
+  }
+
   /** Its cell can serve no later process. Its ending and its outcome are still kept. */
-  public synchronized void bar() {
+  public void bar() {
+    stopIfLeft();
     barred = true;
     put(Slot.BAR, SET);
   }
@@ -245,6 +260,7 @@ public final class KeptRun implements RunHandle {
   }
 
   public void saveEnding(Ending end) {
+    stopIfLeft();
     put(Slot.ENDING, Codec.PLAIN.encode(end));
   }
 

@@ -12,9 +12,11 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.RecoveredRun;
 import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
+import dev.allot.exec.ManualStore;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.cell.CellMaker;
+import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.entry.Visitor;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.TaskUser;
@@ -63,6 +65,8 @@ class KeptRunTest extends RunnerCase {
     LATE,
     /** It has sent SIGTERM. */
     TERMINATED,
+    /** It leaves for a restart while the files wait for the store, and closes that. */
+    STORING,
     ENTERED,
     WARM,
     SLURM,
@@ -123,6 +127,19 @@ class KeptRunTest extends RunnerCase {
 
     assertThat(task.exit().join().output()).isEqualTo("term\nsaved\n");
     assertThat(task.exit().join().killed()).isTrue();
+  }
+
+  @Test
+  void filesThatWaitForTheStoreAreLeftToTheNextProcess() throws Exception {
+    crash(Kind.STORING, LONG_MS, ": >ready; " + AWAIT_GO);
+    var store = new ManualStore();
+    store.stored.complete(new FileSupply.Stored("set", null, List.of(), List.of()));
+
+    TestRunner.Started task = takeOver();
+    peer.runner.useFileStore(store);
+
+    assertEnded(task.exit().join(), 0, "");
+    assertThat(task.run().collected()).isEqualTo("set");
   }
 
   @Test
@@ -297,6 +314,7 @@ class KeptRunTest extends RunnerCase {
     switch (kind) {
       case PLAIN, ENDED, LATE, ENTERED -> {}
       case TERMINATED -> task.killLeftovers(true);
+      case STORING -> task.collect(List.of("*"));
       case WARM ->
           task.command(List.of("/usr/bin/python3", "-Sc", SERVER)).forkServer("one").stdin(script);
       case SLURM, IN_STEP -> {
@@ -335,6 +353,9 @@ class KeptRunTest extends RunnerCase {
       Kind kind = Kind.valueOf(arguments[1]);
       var peer = new TestRunner(Path.of(arguments[0], "pool/peer"), Isolation.NAMESPACES);
       peer.runner.keepRuns();
+      var store = new ManualStore();
+      store.fetched.complete(0L);
+      peer.runner.useFileStore(store);
       if (kind == Kind.WARM) {
         peer.start(launchOf(request(kind, work, "true"))).exit().join();
       }
@@ -363,6 +384,14 @@ class KeptRunTest extends RunnerCase {
           assertThat(handle.holds()).isTrue();
         }
         case IN_STEP -> assertThat(handle.holds()).isFalse();
+        case STORING -> {
+          store.reachable = false;
+          Files.createFile(work.resolve("go"));
+          await(() -> store.collecting && handle.holds());
+          peer.runner.leaveRuns();
+          store.stored.completeExceptionally(new IOException("interrupted"));
+          Thread.sleep(500);
+        }
         case TERMINATED -> {
           task.run().terminate();
           await(() -> Files.exists(work.resolve("saving")));

@@ -10,18 +10,15 @@ import dev.allot.api.TaskSignal;
 import dev.allot.env.Address;
 import dev.allot.env.Crew;
 import dev.allot.env.Runner;
+import dev.allot.exec.ManualStore;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.entry.EnteredCommand;
 import dev.allot.exec.entry.RankControl;
 import dev.allot.exec.entry.Visitor;
-import dev.allot.exec.linux.UnixAccount;
-import dev.allot.spec.FileSpec;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every order in every phase of a real run. `PhaseStoriesTest` has the worker's side. */
 class PhaseTest extends RunnerCase {
-  private final Store store = new Store();
+  private final ManualStore store = new ManualStore();
 
   enum Order {
     TERMINATE,
@@ -175,39 +172,5 @@ class PhaseTest extends RunnerCase {
 
     assertThat(task.exit().join().code()).isZero();
     assertThat(task.run().heldBackMs()).isGreaterThanOrEqualTo(100);
-  }
-
-  private static final class Store implements FileSupply {
-    final CompletableFuture<Long> fetched = new CompletableFuture<>();
-    final CompletableFuture<Stored> stored = new CompletableFuture<>();
-    volatile boolean reachable = true;
-    volatile boolean fetching;
-    volatile boolean collecting;
-
-    @Override
-    public boolean reachable() {
-      return reachable;
-    }
-
-    @Override
-    public Fetch fetch(Runner.Launch launch, FileSpec wanted, UnixAccount owner, Path into) {
-      assertThat(into.toFile().mkdir()).isTrue();
-      fetching = true;
-      return new Fetch() {
-        @Override
-        public Future<Long> bytes() {
-          return fetched;
-        }
-
-        @Override
-        public void close() {}
-      };
-    }
-
-    @Override
-    public Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait) {
-      collecting = true;
-      return stored;
-    }
   }
 }
