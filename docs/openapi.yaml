@@ -1563,7 +1563,7 @@ components:
         position: {type: integer, description: "Its place in its job, for a task whose key is not `JOB:NUMBER`. It is not compared in a resend."}
     FirstSender:
       type: object
-      description: Who sent the task that this one repeats. The pool shows it in a task's `request`. Sent back with the admin token, it makes the task run as that sender. Any other token must have the same account, and becomes the sender unless the task has sealed values that it could not read.
+      description: Who sent the task that this one repeats. The pool shows it in a task's `request`. Sent back with the admin token, it makes the task run as that sender. Any other token must have the same account, and becomes the sender. For a task with sealed values, it must be one that could enter the task.
       required: [name]
       properties:
         name: {type: string, description: The token's name.}

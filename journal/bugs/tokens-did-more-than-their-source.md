@@ -31,4 +31,4 @@
 
 **Tests.** `DerivedTokensTest` crosses the admin's, teams' and jobs' tokens with submit, rerun, resend and enter. Six of its eight tests failed before. The six scripts hold.
 
-**Cost.** Each call with a job's token reads its task from the shard, and fails while that shard is away. Whoever reruns another's job with secrets is not shown as its submitter, and cannot enter it. If the admin reruns a job of an account whose token is gone, the job's token does not work, as before. The holes stay open while any stable peer runs 0.9.0.
+**Cost.** Each call with a job's token reads its task from the shard, and fails while that shard is away. Whoever reruns another's job with secrets is not shown as its submitter, and cannot enter it. If the admin reruns a job whose token is gone, the job's token does not work, as before. The holes stay open while any stable peer runs 0.9.0.

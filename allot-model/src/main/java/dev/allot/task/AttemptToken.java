@@ -8,6 +8,7 @@ import dev.allot.spec.TaskSpec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +38,13 @@ public record AttemptToken(String task, int attempt, String senderHash, String l
   }
 
   /** Every task passes this before it is stored, as a client or an earlier run wrote its hash. */
-  public static Map<String, String> dependingOn(String hash, Map<String, String> variables) {
+  public static Map<String, String> dependingOn(
+      Supplier<String> hash, Map<String, String> variables) {
     if (!isStandIn(VARIABLE, variables.getOrDefault(VARIABLE, ""))) {
       return variables;
     }
     Map<String, String> stored = new LinkedHashMap<>(variables);
-    stored.put(VARIABLE, standInFor(hash));
+    stored.put(VARIABLE, standInFor(hash.get()));
     return stored;
   }
 

@@ -65,12 +65,17 @@ class DerivedTokensTest extends JoinedPool {
               submitAs(
                   tokens.get(first), LONG, inJob(job), "\"env\": {\"DB_PASSWORD\": \"horse\"}"));
 
-      for (String again : List.of(rerun("bob", job), resend("bob", id))) {
-        assertThat(entered(tokens.get("bob"), running(again), "")).startsWith("HTTP/1.1 403");
-        assertThat(entered(tokens.get(first), again, "")).contains("DB_PASSWORD=horse");
-        assertThat(task(again).path("submitter").asText())
-            .isEqualTo(first.equals("ann") ? "ann" : "");
-      }
+      String again = rerun("bob", job);
+      assertThat(entered(tokens.get("bob"), running(again), "")).startsWith("HTTP/1.1 403");
+      assertThat(entered(tokens.get(first), again, "")).contains("DB_PASSWORD=horse");
+      assertThat(task(again).path("submitter").asText())
+          .isEqualTo(first.equals("ann") ? "ann" : "");
+      assertThat(
+              post(tokens.get("bob"), "/v1/tasks", "{\"tasks\": [" + shownRequestOf(id) + "]}")
+                  .body())
+          .contains("another's secrets");
+      assertThat(entered(tokens.get(first), running(resend(first, id)), ""))
+          .contains("DB_PASSWORD=horse");
     }
   }
 
@@ -128,6 +133,22 @@ class DerivedTokensTest extends JoinedPool {
     assertThat(answer.statusCode())
         .isNotEqualTo(200)
         .isEqualTo(post(tokens.get("ann"), "/v1/tasks", follower).statusCode());
+  }
+
+  @Test
+  void aRevokedSenderKeepsNothingThroughAnothersRerun() throws Exception {
+    letJobsSubmit();
+    cancelled(slurmJob(tokens.get("ann"), inJob("plain")));
+    String secret =
+        "\"env\": {\"ALLOT_TOKEN\": \"%s\", \"MY_SECRET\": \"x\"}".formatted(tokens.get("ann"));
+    cancelled(submitAs(tokens.get("ann"), SHOWS_VARIABLES, SLURM, inJob("secret"), secret));
+    String ofAdmins = tokenOf(rerun("(admin)", "plain"));
+    String ofDescendant = tokenOf(slurmJob(tokenOf(rerun("bob", "secret")), inJob("child")));
+    assertThat(List.of(ofAdmins, ofDescendant)).allMatch(token -> statusWith(token) == 200);
+
+    call("DELETE", "/v1/tokens/ann", "");
+
+    assertThat(List.of(ofAdmins, ofDescendant)).allMatch(token -> statusWith(token) == 401);
   }
 
   @Test
@@ -218,9 +239,13 @@ class DerivedTokensTest extends JoinedPool {
 
   /** Sends the request that is shown with a task's result, with its sealed values. */
   private String resend(String by, String id) throws Exception {
+    return accepted(tokens.get(by), shownRequestOf(id));
+  }
+
+  private String shownRequestOf(String id) throws Exception {
     var request = (ObjectNode) task(id).get("request");
     request.put("key", UUID.randomUUID().toString()).remove("job");
-    return accepted(tokens.get(by), request.toString());
+    return request.toString();
   }
 
   private JsonNode task(String id) throws Exception {

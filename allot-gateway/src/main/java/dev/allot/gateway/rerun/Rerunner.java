@@ -495,7 +495,7 @@ public final class Rerunner {
       try {
         submitter.submit(
             new TaskBatch(tasks.stream().map(this::again).toList(), parts),
-            terms.caller().proving(_ -> true),
+            terms.caller().rerunning(),
             new Opening.Rerun(to.origin(), to.own(), mends, to.stamp(), byState(mends)),
             terms.condition(),
             Reply.of(onAnswers, reply::fail));

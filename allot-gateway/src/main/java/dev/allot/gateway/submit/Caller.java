@@ -11,17 +11,23 @@ import org.jspecify.annotations.Nullable;
  * @param admin whether it may name any first sender. A job's token never may.
  * @param visible the lane or group whose jobs the tasks may name
  * @param tokenHash that of the token on which its jobs' tokens depend
- * @param proven whether a seal or a stored row vouches for the first sender of the task at a place
+ * @param sealed whether the task at a place came with sealed values, which prove its first sender
+ * @param reruns whether the pool itself has read the tasks from their results
  */
 public record Caller(
-    @Nullable Sender sender, boolean admin, String visible, String tokenHash, IntPredicate proven) {
+    @Nullable Sender sender,
+    boolean admin,
+    String visible,
+    String tokenHash,
+    IntPredicate sealed,
+    boolean reruns) {
   public static final Caller ADMIN = admin("");
 
   /** For a pool that checks no tokens, as a simulated one. */
   public static final Caller ANONYMOUS = ADMIN.narrowedTo(null, "");
 
   public static Caller admin(String tokenHash) {
-    return new Caller(Sender.ADMIN, true, "", tokenHash, _ -> false);
+    return new Caller(Sender.ADMIN, true, "", tokenHash, _ -> false, false);
   }
 
   public static Caller orAnonymous(@Nullable Caller caller) {
@@ -29,10 +35,14 @@ public record Caller(
   }
 
   public Caller narrowedTo(@Nullable Sender team, String subtree) {
-    return new Caller(team, false, subtree, tokenHash, proven);
+    return new Caller(team, false, subtree, tokenHash, sealed, reruns);
   }
 
-  public Caller proving(IntPredicate places) {
-    return new Caller(sender, admin, visible, tokenHash, places);
+  public Caller withSealsAt(IntPredicate places) {
+    return new Caller(sender, admin, visible, tokenHash, places, reruns);
+  }
+
+  public Caller rerunning() {
+    return new Caller(sender, admin, visible, tokenHash, sealed, true);
   }
 }

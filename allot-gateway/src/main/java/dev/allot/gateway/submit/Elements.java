@@ -73,7 +73,7 @@ final class Elements {
       throw ApiException.invalid(
           "array: its elements would take %d MiB, and may take %d, as each is stored with its own %s; send fewer at once"
               .formatted(
-                  (long) cost * tasks.size() >> 10,
+                  ((long) cost * tasks.size()) >> 10,
                   MOST_COST >> 10,
                   level >= 8
                       ? "hosts, needs, waits and files"

@@ -42,10 +42,13 @@ final class Senders {
 
   /**
    * The hash of the token on which the token of a sender's job depends, and whose account it has.
-   * It is empty if the admin reruns a job of an account whose token is gone.
+   * That is the sender's own, or none if it is gone, as whoever can enter a job could renew its
+   * token for ever. Only a team's rerun of another's job depends on that team.
    */
   static String sourceOf(@Nullable Sender sender, Caller caller, PoolConfig poolConfig) {
-    if (accountOf(sender).equals(accountOf(caller.sender()))) {
+    if (sender == null
+        || sender.equals(Sender.ADMIN)
+        || !(caller.admin() || sender.equals(caller.sender()))) {
       return caller.tokenHash();
     }
     return poolConfig.tokens().stream()
@@ -95,10 +98,17 @@ final class Senders {
               + "the task ran under %s, and this token's tasks run under %s; its submitter or the admin can run it again"
                   .formatted(describe(account), describe(own)));
     }
-    if (!caller.proven().test(place)
+    if (!(caller.reruns() || caller.sealed().test(place))
         || (sender != null && sender.mayEnterTaskOf(owner))
         || !holdsSecret(task, sealer)) {
       return sender;
+    }
+    if (!caller.reruns()) {
+      // A seal leaves the hosts and needs free, so the secrets could be sent to any worker.
+      throw new ApiException(
+          ApiError.Code.FORBIDDEN,
+          field
+              + "the task has another's secrets, so this token can repeat it only by POST /v1/jobs/rerun");
     }
     // The admin's tasks can have the pool owner's account, which no team may set to work.
     return Sender.ADMIN.equals(owner) ? null : owner;

@@ -42,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -407,7 +408,8 @@ public final class Submitter {
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
 
-      String source = Senders.sourceOf(task.spec().sender(), caller, router.view().poolConfig());
+      Supplier<String> source =
+          () -> Senders.sourceOf(task.spec().sender(), caller, router.view().poolConfig());
       UnaryOperator<Map<String, String>> seal =
           variables -> context.sealer().seal(AttemptToken.dependingOn(source, variables));
       return array == null ? task.sealedBy(seal) : array.seal(task, seal);

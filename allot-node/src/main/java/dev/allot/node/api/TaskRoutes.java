@@ -115,7 +115,7 @@ final class TaskRoutes {
             .toList();
     return new Sent(
         batch.withTasks(opened),
-        bearer.caller().proving(place -> Secrets.isSealed(tasks.get(place))));
+        bearer.caller().withSealsAt(place -> Secrets.isSealed(tasks.get(place))));
   }
 
   private CompletableFuture<ApiResponse> submit(ApiRequest request) {
