@@ -1,4 +1,4 @@
-# A job's clock stood after a restart, for as long as it had been slowed (in the fixes of 0.9.0)
+# A job's clock stood after a restart, for as long as it had been slowed (phase-2, in the fixes of 0.9.0)
 
 **Found by.** A model that tested these fixes, before any release.
 

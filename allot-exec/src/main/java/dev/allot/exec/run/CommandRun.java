@@ -330,7 +330,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   /** Call it once nothing of the run is left. */
   public void executed() {
-    desired.end(stopWanted());
+    desired.end(desired.terminateWanted(), desired.killWanted());
     times.endLaunch();
     setFilesMb(0);
   }
@@ -744,6 +744,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       CannotRun unstored = interrupted ? null : storeFiles(cell);
       Runner.Exit exit = exit(spawn, tenant.user(), breach, diskFull, begun, unstored);
       saveEnding(begun, exit);
+      if (mayHaveRun()) {
+        // Before its files are cleared, which the next process would otherwise collect.
+        kept.bar();
+      }
       reusable =
           !interrupted
               && !entrance.wasUsed()
@@ -1106,10 +1110,10 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     }
 
     @Override
-    public void ended(boolean signalled) throws IOException {
+    public void ended(boolean terminated, boolean killed) throws IOException {
       // A launch that its cell refused may be tried anew.
       if (spawn.peerFault() == null && seen.started()) {
-        desired.end(signalled);
+        desired.end(terminated, killed);
         clock.end();
       }
       if (staging != null || spawn.hasSpilled()) {

@@ -81,12 +81,12 @@ public final class DesiredState {
     phase = phase == Phase.PREPARING ? Phase.RUNNING : phase;
   }
 
-  /** No process is left. An order to end that has not {@code reached} any is void. */
-  synchronized void end(boolean reached) {
+  /** No process is left. An order to end that has reached none of the task's own is void. */
+  synchronized void end(boolean terminated, boolean killed) {
     if (phase != Phase.ENDED) {
       phase = Phase.ENDED;
-      signalled = reached;
-      kill &= reached;
+      signalled = terminated || killed;
+      kill &= killed;
       terminate = false;
     }
   }

@@ -177,8 +177,8 @@ final class Supervision {
 
     boolean hasEnteredCommands();
 
-    /** No process is left. {@code signalled} says whether an order to end had reached any. */
-    void ended(boolean signalled) throws IOException;
+    /** No process is left. It says which orders had reached any of the task's own. */
+    void ended(boolean terminated, boolean killed) throws IOException;
 
     void vacate();
   }
@@ -218,7 +218,7 @@ final class Supervision {
         } finally {
           kept.detach();
         }
-        owner.ended(terminated || (desired.killWanted() && (code() == Spawn.KILLED || cutShort())));
+        owner.ended(terminated, desired.killWanted() && (code() == Spawn.KILLED || cutShort()));
         stdout.awaitCopy();
         stderr.awaitCopy();
         if (stdout.hasSpill() || stderr.hasSpill()) {

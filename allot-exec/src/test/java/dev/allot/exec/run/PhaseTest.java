@@ -132,7 +132,11 @@ class PhaseTest extends RunnerCase {
 
   @Test
   void anEnteredCommandHasTheGracePeriodThoughTheTasksOwnProcessesHaveEnded() throws Exception {
-    TestRunner.Started task = peer.start(TestRunner.shell("a", "exec sleep 600"));
+    store.fetched.complete(0L);
+    store.stored.complete(new FileSupply.Stored("set", null, List.of(), List.of()));
+    TestRunner.Started task =
+        peer.start(
+            TestRunner.shell("a", "exec sleep 600").toBuilder().collect(List.of("*")).build());
     String loop = "; echo ready; while :; do sleep 0.01; done";
     Visitor saving = Visitor.sh(peer, task, "trap 'sleep 0.3; echo saved; exit' TERM" + loop);
     Visitor stubborn = Visitor.sh(peer, task, "trap '' TERM" + loop);
@@ -146,6 +150,7 @@ class PhaseTest extends RunnerCase {
     task.run().kill();
     assertThat(task.exit().join().killed()).isTrue();
     assertThat(stubborn.end.join().code()).isNotZero();
+    assertThat(task.run().collected()).as("its own processes had ended in time").isEqualTo("set");
   }
 
   @Test
