@@ -22,6 +22,8 @@ Opening level 8 took level 6 off the wire in the same way, and about 60 comparis
 
 **The sample of format 7 had not been pinned.** `FormatTest` makes the newest sample afresh, so nothing missed it until the level rose. It was made on ad39fcbbe, unchanged.
 
-**What it cost: 80 stories.** About a hundred ran at level 6, as they played a history that level 7 refuses: a job that grows behind its follower, that spans lanes, or that goes on after its cancel. Those that passed at level 8 stay. Sixteen only happened to use such a history, and were rewritten. The others went, and so did the second run of `JobModelTest`. Records of such jobs can still lie on old disks, so the code that reads siblings and unsealed jobs stays, and is now tested only by reruns in several lanes and by the pinned samples. The same holds for building the index of older jobs.
+**What it cost: 80 stories.** About a hundred ran at level 6, as they played a history that level 7 refuses: a job that grows behind its follower, that spans lanes, or that goes on after its cancel. Those that passed at level 8 stay. Sixteen only happened to use such a history, and were rewritten. The others went, and so did the second run of `JobModelTest`. Records of such jobs can still lie on old disks, so the code that reads siblings and unsealed jobs stays, and is now tested only by reruns in several lanes and by the pinned samples. A model tester read the deletions, and named three whose code still runs. Two about late calls came back with another history. The index of older jobs is now tested on pinned disks, but no longer on full ones.
+
+Three more tests had leaned on level 6 unseen. Two open old disks, and now meet a seal and a wait for `resume`. `ReplicationStoriesTest.writesSurviveTheLossOfBothWholeReplicasDuringACopy` needs a copy that is still under way, and its rig had used the slow copying of level 6. It no longer found the shard waiting, so its backlog is ten times larger, with the same assertions.
 
 Two ways to keep the stories were weighed, and not built. A switch in the product would keep six branches only for tests. Patching the old rules into a copy of the peer, as planted bugs are, would test a mixture that no pool runs.

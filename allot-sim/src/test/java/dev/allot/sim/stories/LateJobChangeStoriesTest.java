@@ -4,6 +4,7 @@ import static dev.allot.sim.stories.PipelineStage.cancel;
 import static dev.allot.sim.stories.PipelineStage.job;
 import static dev.allot.sim.stories.PipelineStage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -274,6 +275,40 @@ class LateJobChangeStoriesTest {
         (api, reply) -> api.changeJob(new JobChange("a", "j.rerun-1", true, null), null, reply));
 
     assertOvertaken((api, reply) -> api.changeJob(RELEASE, revision, reply));
+  }
+
+  @Test
+  void noCallThatWasGivenUpTouchesWhatCameLater() {
+    String revision = revision();
+    stage.world.runForMs(3_000);
+    stage.send(
+        List.of(sleep("j", 1).hold(true).build()), new OpenPart("a", "j", "later", 5L, false));
+    Job before = job(stage, "j");
+
+    assertOvertaken((api, reply) -> api.cancelJob("a", "j", revision, reply));
+    assertOvertaken((api, reply) -> api.changeJob(RELEASE, revision, reply));
+    assertOvertaken((api, reply) -> api.closeJob(CLOSE, revision, reply));
+    assertOvertaken(
+        (api, reply) -> api.closeJob(new JobClose("a", "j", null, true), revision, reply));
+    assertThat(job(stage, "j")).isEqualTo(before);
+
+    cancel(stage, "j");
+    stage.close("a", "j", null);
+    JobRerun rerun = new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null);
+    assertOvertaken(
+        (api, reply) -> api.rerunJob(rerun, revision, Caller.ADMIN, reply.mapping(_ -> List.of())));
+    assertThat(stage.jobs("j.rerun-1")).isEmpty();
+  }
+
+  @Test
+  void aResendThatIsOvertakenDoesNotDenyItsFirstTry() {
+    String revision = revision();
+    BiConsumer<PoolApi, Reply<List<Job>>> cancel =
+        (api, reply) -> api.cancelJob("a", "j", revision, reply);
+    stage.call(cancel);
+    stage.rerun("a", "j");
+
+    assertThatThrownBy(() -> stage.call(cancel)).hasMessageContaining("may have been carried out");
   }
 
   @Test

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
+import dev.allot.api.JobPage;
+import dev.allot.api.JobQuery;
 import dev.allot.api.Lanes;
 import dev.allot.gateway.PoolApi;
 import java.io.IOException;
@@ -49,6 +51,19 @@ class OldJobStoriesTest {
     for (int i = 0; i < 30; i++) {
       assertThat(statesOf("nightly" + i)).as("nightly%d", i).isEmpty();
     }
+  }
+
+  @Test
+  void theOldJobsAreListedFromAnIndexThatOutlastsARestart() {
+    List<Long> ids = stage.jobs(null).stream().map(Job::id).toList();
+    stage.age(Duration.ofSeconds(1));
+
+    List<JobPage> pages = stage.jobPages(JobQuery.ALL.withLimit(2));
+
+    assertThat(pages.getFirst().next()).startsWith("before~");
+    assertThat(pages.stream().flatMap(page -> page.jobs().stream()).map(Job::id))
+        .contains(stage.jobs("report").getFirst().id(), stage.jobs("keyless").getFirst().id())
+        .containsExactlyInAnyOrderElementsOf(ids);
   }
 
   @Test
