@@ -85,6 +85,8 @@ final class Elements {
     List<String> arguments = requireNonNullElse(task.command(), List.of());
     return task.toBuilder()
         .key(task.key() + ":" + index)
+        // Only a key that begins with its job's name tells the item.
+        .position(task.job() == null || task.job().equals(task.key()) ? null : index)
         .command(new JoinedWords(List.of(Long.toString(index)), arguments))
         .build();
   }
