@@ -142,6 +142,20 @@ test("output is read again once its peer is back", async (t) => {
   await see(page.locator("pre"), /^1\s2\s3\s/);
 });
 
+test("a task that waits for its silent peer is not said to have printed nothing", async (t) => {
+  const id = await pool.submit({ lane: "batch", command: ["sleep", "600"] });
+  t.after(() => pool.call("POST", `/v1/tasks/${id}/cancel`));
+  const page = await visit(t);
+  await find(page, id);
+  await see(page.getByLabel("Standard output"), "Nothing printed yet.");
+  const parked = { ...(await pool.call("GET", `/v1/tasks/${id}`)), cause: "suspended" };
+  await page.route(
+    (url) => url.pathname.endsWith(`/v1/tasks/${id}`),
+    (route) => route.fulfill({ json: parked }),
+  );
+  await see(page.getByLabel("Standard output"), "is on a peer that fell silent");
+});
+
 test("a wrong token of any length is refused, and the field keeps the focus", async (t) => {
   const page = await newPage();
   t.after(() => page.close());

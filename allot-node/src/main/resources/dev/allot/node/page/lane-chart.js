@@ -85,7 +85,7 @@ export function historyCard(charted, usage, slots) {
       (some) => some > 1.02 * slots,
     ) &&
       note(
-        "This passes the pool's present size. A slowed task that mostly waits loses nothing, and so counts as receiving all its slots.",
+        "This passes the pool's present size. Either the pool has shrunk, or slowed tasks mostly waited, lost nothing, and so count as receiving all their slots.",
       ),
     usage.value && losses(charted, usage.value),
     leftOut(usage.value?.unreachable_shards),

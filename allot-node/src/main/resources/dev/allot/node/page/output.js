@@ -47,7 +47,8 @@ export function outputCard(sources, actions, task) {
     return { source, setting: `${stream}-part`, buttons: actions.buttons(file, [saving]) };
   });
   const result = latest ? task.result : undefined;
-  const common = { going: latest && task.state === "running", lost: result?.output_lost };
+  const going = latest && task.state === "running";
+  const common = { going, parked: going && task.cause === "suspended", lost: result?.output_lost };
   return card(
     "Output",
     [
@@ -63,10 +64,10 @@ export function outputCard(sources, actions, task) {
 /**
  * @param {string} title
  * @param {{source: Source<Transcript>, setting: string, buttons: Child}} reading
- * @param {{going: boolean, lost?: boolean, file?: string, tail?: string}} about
+ * @param {{going: boolean, parked: boolean, lost?: boolean, file?: string, tail?: string}} about
  *   `tail` is what the result holds of the stream
  */
-function stream(title, { source, setting, buttons }, { going, lost, file, tail }) {
+function stream(title, { source, setting, buttons }, { going, parked, lost, file, tail }) {
   const { ended, end, earlier = [] } = source.value ?? {};
   const parts = Object.fromEntries([
     ["end", { title: `The end (part ${end?.number})` }],
@@ -106,6 +107,9 @@ function stream(title, { source, setting, buttons }, { going, lost, file, tail }
     }
     if (!ended && !going) {
       return warning("Its peer has not reported how this ends.");
+    }
+    if (parked && !ended) {
+      return warning(`${text ? "The rest" : "It"} is on a peer that fell silent.`);
     }
     return !text && note(ended ? "Nothing printed." : "Nothing printed yet.");
   }
