@@ -7,6 +7,7 @@ import sys
 import tempfile
 import threading
 import time
+import unittest
 from collections.abc import Iterable
 from dataclasses import replace
 from pathlib import Path
@@ -202,6 +203,22 @@ class ExecutorFaultsTest(PoolTestCase):
             mock.patch.object(self.client, "task", side_effect=gone),
         ):
             self.assertIs(self.executor().submit(abs, 1).exception(PATIENCE_S), gone)
+
+    @unittest.expectedFailure  # caller-9: it is sent again as a new task, and its job is sealed.
+    @without_file_store()
+    def test_a_call_whose_value_is_lost_runs_again_though_its_job_has_a_follower(self) -> None:
+        executor, output = self.executor(), self.client.output
+
+        def lose_once(*arguments: Any) -> bytes:
+            if self.client.jobs("batch", "report"):
+                return output(*arguments)
+            self.client.run(TaskRequest("batch", ["true"], job="report", after=[executor.job]))
+            raise AllotError("output_lost", "its peer has died")
+
+        with mock.patch.object(self.client, "output", lose_once):
+            future = executor.submit(os.urandom, 20_000)
+            executor.seal()
+            self.assertEqual(len(future.result(PATIENCE_S)), 20_000)
 
     @without_file_store()
     def test_a_call_that_cannot_run_again_has_its_value_in_the_shared_folder(self) -> None:

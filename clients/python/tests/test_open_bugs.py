@@ -1,10 +1,12 @@
 """Bugs, open or mended, that need real peers. Each test asserts the right behaviour."""
 
+import json
 import os
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from unittest import expectedFailure
 
 from allot import AllotError, Client, TaskRequest
 
@@ -73,6 +75,21 @@ class OpenBugs(PoolTestCase):
         script = "(sleep 0.2; echo late; exit 3) &"
         self.assertIn("late", self.allot(*command, script))
         self.assert_no_success(*command, script + " wait $!")
+
+    @expectedFailure  # N25: only the main process's exit code counts.
+    def test_a_leftover_that_fails_fails_its_task(self) -> None:
+        script = "(sleep 0.2; exit 3) &"
+        self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
+
+    @expectedFailure  # client-2: the first line of each kind is sent ahead of the others.
+    def test_a_limited_jobs_lines_are_sent_in_order_whatever_their_limits(self) -> None:
+        lines = [{"command": ["true", str(n), "x" * 30_000], "time_limit_ms": 9} for n in range(40)]
+        lines[-1]["time_limit_ms"] = 99
+        (file := self.folder / "steps").write_text("\n".join(map(json.dumps, lines)))
+        options = "--lane=a", "--job=steps", "--max-running=1", "--hold"
+        self.allot("submit", *options, f"--json-lines={file}")
+        stored = {task.key: task.accepted_at_ms for task in self.client.tasks("a", job="steps")}
+        self.assertLess(stored["steps:2"], stored["steps:40"])
 
     def test_a_follower_by_id_waits_for_the_later_tasks_of_its_call(self) -> None:
         self.client.submit([TaskRequest("a", ["true"], job="by-id")])

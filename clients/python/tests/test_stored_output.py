@@ -4,10 +4,12 @@ import hashlib
 import json
 import time
 from typing import Any
+from unittest import expectedFailure
 
 from allot import LongOutput, TaskRequest
 
 from .local_pool import PoolTestCase
+from .test_executor import wait_until
 
 PRINTED = "".join(f"{row}\n" for row in range(1, 5001)).encode()
 DIGEST = hashlib.sha256(PRINTED).hexdigest()
@@ -35,7 +37,7 @@ class OutputCase(PoolTestCase):
         addresses = {peer["id"]: peer["address"] for peer in self.read("peers")["peers"]}
         plans = json.loads((self.folder / "allot/pool/pool.json").read_text())["peers"]
         indexes = {plan["address"]: int(plan["index"]) for plan in plans}
-        return indexes[addresses[self.read("task", task_id)["result"]["peer"]]]
+        return indexes[addresses[self.read("task", task_id)["peers"][-1]]]
 
 
 class StoredOutput(OutputCase):
@@ -65,3 +67,25 @@ class OwedOutput(OutputCase):
             time.sleep(0.1)
         self.kill_peer(index)
         self.assertEqual(self.allot("logs", task_id).encode(), PRINTED)
+
+
+class LostOutput(OutputCase):
+    @expectedFailure  # N5: a result does not wait for the copy of its output.
+    def test_output_from_an_outage_outlasts_its_peers_disk(self) -> None:
+        away = self.store.rename(self.store.with_name("away"))
+        task_id = self.client.run(TaskRequest("a", command=["seq", "5000"])).id
+        self.kill_peer(self.index_of_peer(task_id))
+        away.rename(self.store)
+        self.assertEqual(self.allot("logs", task_id).encode(), PRINTED)
+
+    @expectedFailure  # Output gets a file only beyond 4 KiB.
+    def test_brief_output_outlasts_a_crash_that_ends_its_task(self) -> None:
+        command = ["sh", "-c", "echo begun; exec sleep 600"]
+        [sent] = self.client.submit([TaskRequest("a", command, at_most_once=True, suspend=False)])
+        assert sent.id
+        wait_until(lambda: self.client.task(str(sent.id)).state == "running")
+        wait_until(lambda: self.allot("logs", str(sent.id)))
+        self.kill_peer(self.index_of_peer(sent.id))
+        self.allot("up")
+        self.client.wait(sent.id)
+        self.assertEqual(self.allot("logs", sent.id), "begun\n")

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that a real pool gives only at moments which are hard to arrange. */
 @Timeout(120)
@@ -173,6 +174,43 @@ class StandInPoolTest {
     answer("/v1/status", _ -> "{}");
 
     assertThat(run(SlurmTool.SINFO, Duration.ofSeconds(5), "-hN")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "client-16: sbatch holds a singleton while it looks for rivals",
+      withExceptions = AssertionError.class)
+  void aSingletonWhoseSenderDiesIsNotLeftHeld() throws IOException {
+    assertThat(sendSingleton(false)).first().asString().doesNotContain("\"hold\":true");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "client-6: a try that meets a rival is cancelled, with its user's subscription",
+      withExceptions = AssertionError.class)
+  void aSingletonThatMeetsARivalIsStoredOnce() throws IOException {
+    assertThat(sendSingleton(true)).hasSize(1);
+  }
+
+  /** Gives the requests that stored it. A rival is listed from the first of those on. */
+  private List<String> sendSingleton(boolean rival) throws IOException {
+    List<String> sent = new CopyOnWriteArrayList<>();
+    answer(
+        "/v1/tasks",
+        body -> {
+          if (body.isEmpty()) {
+            return !rival || sent.isEmpty()
+                ? "{'tasks': []}"
+                : "{'tasks': [{'id': '2-0-0', 'lane': 'batch', 'job': 'r', 'job_id': 6, 'state': 'waiting', %s}]}"
+                    .formatted(sent.getFirst().replaceFirst("(?s).*(\"tags\":[^}]*}).*", "$1"));
+          }
+          sent.add(body);
+          return "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'accepted', 'job_id': 7}]}";
+        });
+    answer("/v1/jobs/revision", _ -> "{'revision': '1'}");
+    answer("/v1/jobs", _ -> "{'jobs': []}");
+    run(SlurmTool.SBATCH, Duration.ofSeconds(5), "-d", "singleton", "--wrap=:");
+    return sent;
   }
 
   private void answerPeers(int slots, String... hosts) {

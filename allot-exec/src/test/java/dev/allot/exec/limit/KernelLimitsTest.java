@@ -13,8 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What still holds at the limits by nature of docs/guarantees.md. */
+/** What holds where Linux gives no help, and what does not. */
 class KernelLimitsTest extends RunnerCase {
   @Test
   void aWriteThatASuspensionCutsShortSaysHowFarItGotAndLosesNothing() throws Exception {
@@ -51,6 +52,25 @@ class KernelLimitsTest extends RunnerCase {
     assertThat(exit.endedAgoMicros())
         .as("the wait for a witness")
         .isGreaterThanOrEqualTo(1_000_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N26: Linux does not date a process's end, so a starved parent sees it late",
+      withExceptions = AssertionError.class)
+  void aTaskIsTimedToItsEndThoughItsCellsFirstProcessGetsNoCpu() throws Exception {
+    String seconds = TestRunner.uniqueSeconds();
+    TestRunner.Started task = peer.start(shell("a", "exec sleep $1", seconds));
+    TestRunner.await(() -> !TestRunner.sleepers(seconds).isEmpty());
+    ProcessHandle main = TestRunner.sleepers(seconds).getFirst();
+    long first = main.parent().orElseThrow().pid();
+    TestRunner.onHost("kill -STOP $1; kill $2", first, main.pid());
+    TestRunner.await(() -> TestRunner.sleepers(seconds).isEmpty());
+    long livedMicros = task.run().spanMicros();
+    TestRunner.onHost("sleep 1; kill -CONT $1", first);
+    task.exit().join();
+
+    assertThat(task.run().spanMicros()).isLessThan(livedMicros + 500_000);
   }
 
   @Test

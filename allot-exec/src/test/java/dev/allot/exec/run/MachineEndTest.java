@@ -13,11 +13,13 @@ import dev.allot.exec.linux.Kernel;
 import dev.allot.exec.linux.Linux;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Signals that go to every process give a task no result, and its own signals do. */
 @Tag("sweep")
@@ -80,6 +82,19 @@ class MachineEndTest extends RunnerCase {
     peer.runner.expectEnd();
     send(Linux.SIGTERM, own);
     await(() -> sleepers(seconds).isEmpty());
+    send(Linux.SIGTERM, helpers);
+
+    assertThat(interrupted()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the peer does not learn that a task had a signal from outside",
+      withExceptions = AssertionError.class)
+  void andAlsoSecondsBeforeThePeers() throws Exception {
+    start(SAVING);
+    send(Linux.SIGTERM, own);
+    task.exit().handle((_, _) -> true).completeOnTimeout(false, 10, TimeUnit.SECONDS).join();
     send(Linux.SIGTERM, helpers);
 
     assertThat(interrupted()).isTrue();

@@ -411,6 +411,21 @@ class AdoptionStoriesTest {
     assertThat(stage.running()).map(TaskRequest::needs).containsExactly(List.of("far"));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a run's age is taken from the date",
+      withExceptions = AssertionError.class)
+  void itIsWaitedForThoughTheDateHasJumpedBack() {
+    String id = start(ONCE);
+    stage.world.machines().forEach(machine -> machine.moveWallClockMs(-3_600_000));
+    stage.world.runForMs(10_000);
+    Fabric.Split split = cut();
+    stage.world.runForMs(30_000);
+    split.heal();
+
+    assertSurvives(id);
+  }
+
   private String start(TaskRequest task) {
     String id = stage.submit(1, task).getFirst();
     stage.world.runForMs(100_000);

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that wait lose nothing by being slowed. Charges and shares go by their progress. */
 class WaitingCommandsStoriesTest {
@@ -100,6 +101,31 @@ class WaitingCommandsStoriesTest {
 
     assertThat(stage.runs(run -> "batch".equals(run.request().lane()))).hasSize(12);
     assertThat(slotsHeld(stage, "web", 580_000)).as("due 9").isGreaterThan(0.95 * 9);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shares-4: nothing holds back commands that have begun to sleep",
+      withExceptions = AssertionError.class)
+  void aLaneThatCameFirstGetsOnlyItsShareOfTheFirstTenMinutes() {
+    Stage stage = batchThenWeb();
+    stage.world.runForMs(WINDOW_MS);
+
+    assertThat(part(stage, "batch", "web", WINDOW_MS)).isCloseTo(0.25, withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shares-4: nothing holds back commands that have begun to sleep",
+      withExceptions = AssertionError.class)
+  void aLaneThatCameFirstWithLongSleepsGetsOnlyItsShare() {
+    Stage stage = new Stage(4, Map.of("batch", lane(1), "web", lane(3)), peers(3, 4));
+    stage.submit(40, command("batch", "sleep", 590, 1));
+    stage.world.runForMs(2_000);
+    stage.submit(800, command("web", "sleep", 10, 1));
+    stage.world.runForMs(WINDOW_MS);
+
+    assertThat(part(stage, "batch", "web", WINDOW_MS)).isCloseTo(0.25, withinPercentage(5));
   }
 
   @Test

@@ -1,0 +1,93 @@
+package dev.allot.sim.stories;
+
+import static dev.allot.sim.stories.PipelineStage.cancel;
+import static dev.allot.sim.stories.PipelineStage.job;
+import static dev.allot.sim.stories.PipelineStage.sleep;
+import static dev.allot.sim.stories.Stage.lane;
+import static dev.allot.sim.stories.Stage.peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.allot.api.ApiException;
+import dev.allot.api.Job;
+import dev.allot.api.JobChange;
+import dev.allot.api.Lanes;
+import dev.allot.api.Submission;
+import dev.allot.testkit.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What users expect of a job's limits, waits and ids, and do not get. */
+class UnkeptJobRulesStoriesTest {
+  private static Stage open() {
+    return new Stage(4, Map.of("a", lane(1)), peers(3, 4));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "caller-5: a rerun copies each request as it was first sent",
+      withExceptions = AssertionError.class)
+  void aRerunKeepsTheLimitsThatWereSetOnItsJob() {
+    Stage stage = open();
+    stage.submit(4, sleep("j", 4_000).timeLimitMs(2_000L).build());
+    var change = new JobChange("a", "j", null, null, 60_000L, 1);
+    stage.<List<Job>>call((api, reply) -> api.changeJob(change, null, reply));
+    cancel(stage, "j");
+
+    stage.rerun("a", "j");
+    stage.world.runForMs(20_000);
+
+    assertThat(job(stage, "j.rerun-1").succeeded()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "caller-16, client-7: a task names at most 100 jobs",
+      withExceptions = ApiException.class)
+  void aTaskCanFollowOverAHundredJobs() {
+    Stage stage = open();
+    List<String> names = IntStream.range(0, 101).mapToObj(i -> "part-" + i).toList();
+    stage.submit(names.stream().map(name -> sleep(name, 1).build()).toList());
+
+    stage.submit(1, sleep("merge", 1).after(names).build());
+    stage.world.runForMs(5_000);
+
+    assertThat(job(stage, "merge").succeeded()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "brink-5: each of a lane's shards has a fixed part of the limit",
+      withExceptions = AssertionError.class)
+  void aLaneTakesAsManyTasksAsMayWait() {
+    Lanes.Node limited = new Lanes.Node(1, null, true, null, null, 100L);
+    Stage stage = new Stage(4, Map.of("a", limited), peers(3, 4));
+
+    assertThat(
+            stage.send(
+                IntStream.range(0, 100)
+                    .mapToObj(i -> Stage.sleep("a", 1).withKey("k" + i))
+                    .toList()))
+        .filteredOn(answer -> answer.status() == Submission.Status.ACCEPTED)
+        .size()
+        .isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "field-4: ids jump, so that none is given twice",
+      withExceptions = AssertionError.class)
+  void anIdIsStillASeedAfterThreeRestarts() {
+    Stage stage = new Stage(256, Map.of("a", lane(1)), peers(3, 4));
+    for (int restart = 0; restart < 3; restart++) {
+      stage.world.machines().forEach(Machine::crash);
+      stage.pool.hosts().forEach(stage.pool::start);
+      stage.world.runForMs(15_000);
+    }
+
+    assertThat(stage.send(List.of(Stage.inJob("a", "late"))).getFirst().jobId())
+        .isLessThan(1L << 31);
+  }
+}

@@ -1,0 +1,83 @@
+"""Open bugs: a call gives another value than in its program, and nothing fails.
+
+Each test passes once the call gives the program's value, or is refused.
+"""
+
+import tempfile
+import textwrap
+from pathlib import Path
+from unittest import expectedFailure
+
+from tests import test_like_a_local_pool as alike
+
+VERDICT = """
+try: print(there() == here())
+except allot.AllotError: print(True)
+"""
+
+
+class SilentDifferencesTest(alike.ScriptTestCase):
+    def assert_alike_or_refused(self, script: str) -> None:
+        """The script defines `here`, and may define `there`, which calls that on a peer."""
+        text = "def there(): return call(here)\n" + textwrap.dedent(script) + VERDICT
+        with tempfile.TemporaryDirectory() as folder:
+            program = self.python(alike.HEAD + text, Path(folder), "allot")
+            self.addCleanup(program.kill)
+            self.assertEqual(program.communicate(timeout=120)[0], "True\n")
+
+    @expectedFailure  # A pickle keeps the identity of no float.
+    def test_a_nan_is_still_itself(self) -> None:
+        script = "NAN = float('nan'); GAPS = [NAN]; here = lambda: NAN in GAPS"
+        self.assert_alike_or_refused(script)
+
+    @expectedFailure  # Only the program's own modules are compared.
+    def test_a_library_has_what_the_script_set(self) -> None:
+        script = "import csv; csv.field_size_limit(5); here = lambda: csv.field_size_limit()"
+        self.assert_alike_or_refused(script)
+
+    @expectedFailure  # caller-2: the client follows only constant keys.
+    def test_a_generator_behind_a_computed_key_moves_on(self) -> None:
+        script = """
+            import random
+            RNGS, KEY = {"a": random.Random(1)}, "a"
+            def draw(): return RNGS[KEY].random()
+            def there(): return count_draws(draw)
+            def here(): return len({draw() for _ in range(4)})
+        """
+        self.assert_alike_or_refused(script)
+
+    @expectedFailure  # caller-12: a folder stands in for the file.
+    def test_a_large_data_file_of_a_package_is_a_file(self) -> None:
+        script = """
+            import time
+            (home := pathlib.Path(__file__).with_name("kit")).mkdir()
+            (home / "weights").write_text("w" * 2_000_000)
+            (home / "__init__.py").write_text(
+                "import pathlib\\n"
+                "def trained(): return pathlib.Path(__file__).with_name('weights').is_file()"
+            )
+            importlib.invalidate_caches()
+            from kit import trained as here
+            def there():
+                # A peer that finds the package where it was reads it there.
+                with allot.Executor(allot.TaskRequest("batch", hold=True)) as pool:
+                    future = pool.submit(here)
+                    while not future.task_id: time.sleep(0.01)
+                    away = home.rename(home.with_name("away"))
+                    allot.Client().release_job("batch", pool.job)
+                    try: return future.result(100)
+                    finally: away.rename(home)
+        """
+        self.assert_alike_or_refused(script)
+
+    @expectedFailure  # caller-14: only a module's own lists and dicts are compared.
+    def test_a_table_in_an_object_keeps_the_order_of_its_set(self) -> None:
+        script = """
+            here = own_module("model", '''
+                class Labels:
+                    def __init__(self): self.texts = list({str(n) for n in range(50)})
+                LABELS = Labels()
+                def texts(): return LABELS.texts
+            ''').texts
+        """
+        self.assert_alike_or_refused(script)
