@@ -2,7 +2,7 @@
 
 Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. The bugs that are still open are listed below, and users find them among the [known issues](../../docs/known-issues.md).
 
-To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. Two testers each used `ledger-1` to `ledger-3`, and the later one's finds are about clocks and revisions. All testers were models.
+To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. `Q1` to `Q100` do so for 0.9.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. Two testers each used `ledger-1` to `ledger-3`, and the later one's finds are about clocks and revisions. Later testers used some names again, so their ids say "of 0.9.0". All testers were models.
 
 ## Open, with a test
 
@@ -10,6 +10,20 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
+| Q1, Q4 | [Output is lost with a disk, or in a crash.](../limits-that-were-bugs.md) | `test_stored_output.py` |
+| leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
+| Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../limits-that-were-bugs.md) | `MachineEndTest`, `test_open_bugs.py` |
+| client-15 of 0.9.0, in part | [An executor's job succeeds after `sys.exit(1)`.](executor-ended-its-job-wrongly.md) | `test_executor_job.py` |
+| Q11, and parts of day-3, caller-2, caller-12 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [its folder](calls-lost-their-working-folder.md), [a generator](generator-in-a-global-repeated-its-numbers.md), [a data file](package-travelled-with-part-of-its-data.md) or [a table](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
+| client-2, client-9 and client-14 of 0.9.0, Q21 | [A limited job loses its order.](limited-jobs-lose-their-order.md) | `LostOrderStoriesTest`, `test_open_bugs.py` |
+| Q22, Q23, Q62 | [Job ids outgrow 32 bits, a late cancel ends newer work, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `LateJobChangeStoriesTest`, `KernelLimitsTest` |
+| caller-5 | [A rerun forgets `job set`.](rerun-forgets-job-set.md) | `UnkeptJobRulesStoriesTest` |
+| client-6 and client-16 of 0.9.0 | [Singletons send false notices, or stay held.](a-client-holds-the-singletons-lock.md) | `StandInPoolTest` |
+| client-7 of 0.9.0, caller-16 | [A task follows at most 100 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
+| brink-5 | [`max_waiting` is not the limit.](max-waiting-is-not-the-limit.md) | `UnkeptJobRulesStoriesTest` |
+| caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
+| parts-1, Q51 | [The first teams keep an idle pool.](a-pause-in-a-surge-frees-its-first-comers.md) | `SmallTeamsStoriesTest`, `WaitingCommandsStoriesTest` |
+| page-1, page-4, page-6 | [Usage and attempts have false figures.](false-figures-of-usage-and-attempts.md) | `FalseFiguresStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
@@ -20,7 +34,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |
 | N46 | [Tasks wait for their own lane for ever.](tasks-wait-for-their-own-lane.md) | `NestedTasksStoriesTest` |
-| | [Two jobs wait for each other if two shards go back to different moments.](met-wait-outlived-its-result.md) | `LostWritesStoriesTest` |
 | N47, in part | [A death during a stop leaves too few seats.](three-old-seeds.md) | `ReplacedDiskStoriesTest` |
 | | [A peer exits though its stop was called off.](waits-of-membership-that-stay.md) | `StopRequestStoriesTest` |
 | N52, N53 | [Starved machines make many views, and go on taking tasks.](starved-machines.md) | `StarvedMachineStoriesTest` |
@@ -30,23 +43,28 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
-| | [A Python call can still miss a change in a cache, and a harmless counter is refused.](../comparing-on-the-peer.md#what-the-try-did-not-end) | `test_changed_modules.py` |
 | N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | `SecretsTest` |
-| N40 | [A peer that is cut off takes old tokens for a few calls,](revocation-confirmed-beside-a-silent-peer.md) and [refused calls leave no entry](calls-left-no-audit-entry.md). | `OversightStoriesTest` |
-| | Before an upgrade's finish [nothing is sealed](../sealing-jobs.md), and [nothing waits for `resume`](../waiting-for-resume.md). A forced shard's lost span has no start. | `SealStoriesTest`, `ResumeStoriesTest` |
+| N40 | [A peer that is cut off takes old tokens for reads,](revocation-confirmed-beside-a-silent-peer.md) and [refused calls leave no entry](calls-left-no-audit-entry.md). | `OversightStoriesTest` |
+| | [A forced shard's lost span has no start.](../waiting-for-resume.md) | `ResumeStoriesTest` |
 | N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | `BadBuildStoriesTest` |
 | | [Notices wait for an owner that has the program.](../notices.md) | `JobNoticeStoriesTest` |
 | | [A task shuns a mended peer.](a-task-shunned-a-sound-peer.md) | `FailingPeerStoriesTest` |
 | | [A second failure leaves history on two running disks.](../absent-peers.md) | `AbsentPeerTest` |
-| | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
+| | [A parked task is passed in a capped lane, and cannot be requeued. A date that jumps back ends the wait. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
 | | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
-| | `srun --distribution` is ignored, `scancel JOB.STEP` is refused, and `sbatch` fails if its output is closed. | `test_machines.py`, `test_steps.py` |
+| | `scancel JOB.STEP` is refused. | `test_steps.py` |
 | | A lane that waits for the file store is said to wait for its share. | `FileStoriesTest` |
 
 ## Open, with no test
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
+| storm-3, warden-8 and steward-9 of 0.9.0, in part | A token worker gives up an old attempt's output, a restart waits for the file store, and a cancel under a full cap gives no SIGTERM. | None has been written. |
+| ranks-2, in part | [`mpirun -genvall` passes on the first machine's devices.](mpich-gave-all-ranks-the-first-machines-devices.md) | It needs MPICH, which CI lacks. |
+| day-2, in part | [A tensor in shared memory is copied.](writes-to-a-memmap-vanished.md) | It needs PyTorch, which CI lacks. |
+| caller-8, in part | [A killed `scancel -t PENDING` leaves its job held.](scancel-of-pending-jobs-killed-running-ones.md) | It is a race with SIGKILL. |
+| Q17, Q25 | [A refused fork is missed, and pids repeat.](../limits-that-were-bugs.md) | They need another kernel, or very many processes. |
+| Q64 | [A harmless cache is refused.](../refusing-filled-caches.md) | That is on purpose, as guesses gave wrong values. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
@@ -58,7 +76,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 | | A stolen worker can load the stable peers, draw its lane's tasks, and name any host or zone. Only 512 that are gone can be revoked. | The first three need bounds that no option states yet. The last needs a story of over 256 departures. |
-| | What a peer of 0.8.0 refuses or loses during a roll, and the limits of jobs that 0.6.0 stored | They need those releases' own programs. `blackbox/run upgrade --previous` runs one. |
+| | What waits for an upgrade's finish, and the limits of jobs that 0.6.0 stored | The first ends with the finish, and the second needs that release's own programs. |
 | | A slot idles after a command, a keyless job stays `incomplete`, a folder of backups only grows, and the page's filter searches a part. | They are on purpose. `MachineEndTest` requires the first. |
 | | Plain `snakemake --cluster` waits for a lost job, and Snakemake hears late of an array. | The wait is Snakemake's own. |
 | | Ranks under Landlock alone, `noexec` on every folder, and a container's unknown entry point | Each needs a host that is set up so. |
@@ -99,7 +117,6 @@ These were seen while other bugs were mended, mostly by reading. They have no te
 - A peer of 0.5.0 that never voted has one state file. If that is damaged at the upgrade, its store is [taken for another pool's](store-of-another-pool.md) and must be moved away by hand. Nothing tells the two apart, so `ForeignStoreStoriesTest` asks only that it says so and loses nothing.
 - A dead peer keeps its vote until it is removed, 13 s later, even if a new peer has joined meanwhile. So four deaths within that time can stop a pool that never had fewer than four running. That is more than the two failures that five peers promise, and a suspect must keep its vote while it may still be restored.
 - A running task misses a later mount on a host with private mounts. That is what private means, and the manual says so.
-- A killed peer loses what its running tasks printed, if that is under 4 KiB, and reading it then fails. It is the stated price of [writing no file](../whole-output.md) for little output.
 - Only a tmpfs's `nr_inodes` bounds the empty files that a lane leaves there, since the kernel counts their memory with its caches. The manual says to set it.
 
 K70 to K73, K76 and K77 are [tests that were made easier](../eased-tests.md).

@@ -17,3 +17,5 @@
 **Not traced.** The reports of slowed sleepers that paid too little.
 
 **What is left is a [limit by nature](../../docs/guarantees.md#limits-by-nature).** `KernelLimitsTest` now tests what is promised there, and has no expected failure.
+
+**[Open again](../limits-that-were-bugs.md),** with its expected failure in `KernelLimitsTest`.

@@ -27,3 +27,5 @@ The cause of the first was that a task did not keep `spare_ids`, and `TaskSpecTe
 **Run later on the code before the mend (91a3c143).** `test_an_elements_id_can_be_a_seed` fails there. The test of reruns passed, as the long ids were unique too, so it now also requires that its nine ids fit 31 bits.
 
 **Closed as a limit.** Restarts keep their jumps, as nothing shows that a disk's snapshot was put back. After a restore, `allot resume --first-job-id` [takes back the leap](../waiting-for-resume.md). `ResumeStoriesTest.jobIdsLeapUnlessTheOperatorSaysWhereTheyGoOn` replaces the expected failure.
+
+**[Open again](../limits-that-were-bugs.md),** with `UnkeptJobRulesStoriesTest.anIdIsStillASeedAfterThreeRestarts` as its expected failure.

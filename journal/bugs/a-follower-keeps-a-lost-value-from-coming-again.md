@@ -1,0 +1,11 @@
+# A follower keeps a lost value from being computed again (caller-9 of 0.9.0)
+
+**Open.** A model tester of clients found it.
+
+**How it shows.** With no file store, a Python call's large value is lost with its peer. If its job has a follower, the future fails with `conflict`.
+
+**Cause.** `Tracker._tries_again` sends the call under a new key, and a job that has a follower is sealed.
+
+**What a mend needs.** The call could go to a job of its own, but would then run beside the follower that was to come after it. Nothing was tried.
+
+**Test.** `test_executor_faults.py` loses the value by a mock.
