@@ -24,3 +24,5 @@
 **Tests.** `LargeBatchStoriesTest` had 72 MB on its way in each of its three stories. At first it measured single batches, and two stories passed on the old code, as their work was spread over turns. `JournalTest`, `OversizedBatchTest` and `TlsNetworkTest.aMessageLargerThanALinksQueueArrives` cover the rest. Each failed with its part of the fix undone: the journal wrote a batch of 15.6 MB, the oversized batch was taken with no new term, and the message never came.
 
 The swarm now drops messages over 20 MiB, and one seed in twenty kills a peer under 64 large tasks. The limit could go no lower without scaling the peer's own bounds too. With the bound on a batch taken out, 6 of 300 seeds leave a shard closed for good. Carried over to 0.5.0 and done in every seed, it fails 18 of 60. The simulated network still has no bandwidth, and so no limit on what waits on a link.
+
+**The planted bug escaped once level 6 was gone.** The swarm's large tasks all had the same input, which level 7 stores once, so probably only its pools of level 6 had still made a large batch. Each now has an input of its own, and the swarm catches the bug again.

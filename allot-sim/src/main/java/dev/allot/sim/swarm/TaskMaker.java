@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws tasks of every kind, as long as the pool could clear its backlog in good time. */
@@ -95,12 +95,14 @@ final class TaskMaker {
     TaskRequest task =
         TaskRequest.builder(dice.oneOf(uncapped))
             .command(List.of("sleep", "30"))
-            .stdin(LARGE_INPUT)
             .needs(List.of(label))
             .atMostOnce(true)
             .build();
     long limitMs = scenario.lanes().timeLimitMs(task.lane());
-    return Stream.generate(() -> check.create(task, limitMs)).limit(count).toList();
+    // Equal inputs would be stored once.
+    return IntStream.range(0, count)
+        .mapToObj(i -> check.create(task.toBuilder().stdin(i + LARGE_INPUT).build(), limitMs))
+        .toList();
   }
 
   private TaskStory create(TaskRequest drawn, long durationMs) {
