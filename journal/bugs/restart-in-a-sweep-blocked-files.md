@@ -8,4 +8,6 @@
 
 **Fix.** A peer that exits begins no further deletion, and waits up to 5 s for the others and for the list's withdrawal (`SweepExit`). An interrupt would have left one deletion in doubt. A peer that is killed still leaves its list.
 
+On crowded cores the tester's folder was then taken after 77 s, where the script allows 60. Probably the next sweeper was deleting the rest of it, as files are refused while a sweep is at work on them.
+
 **Test.** `SweepFaultsTest.aPeerThatLeavesInASweepWithdrawsItsList`.

@@ -1,0 +1,22 @@
+# The speed of a backup
+
+## The problem
+
+A backup wrote 1 MB a second in a pool with 26 million results, and took 288 s for 57 MB in a troubled pool of 4,000 workers. By reading, the client asked for one page of one shard at a time, and each page waits for a turn at its shard's owner. So a backup's time was the sum of all those waits, and neither the disk nor the link was busy. Each small file was a call of its own too. The command also ran without the optimising compiler, which alone uses the processor's SHA and AES instructions.
+
+## What changed
+
+| Change | Measured |
+| --- | --- |
+| The Java client reads eight shards side by side, each into a file without a name, and then copies each into the archive. | 200,000 tasks, half of them cancelled, took 3.2 s, against 4.2 s with the client of 0.9.0. That is one run each, on the same peers. |
+| It saves up to 100 small objects in a call, and syncs each folder once. | 200,000 tiny files took 29 s, with a build running on the same cores. |
+| It restores up to 48 small objects in a call. | One call each gave 2,000 objects a second. In batches the first 1.8 million took 7 minutes, which is 4,300 a second. |
+| `backup` and `restore` get the JVM flags of other commands that move gigabytes. | Not measured by itself. |
+
+Three peers and the client shared three cores with other work, so all these runs were bound by the processor. They cannot show what reading side by side gains where pages wait. A run with delay on the link was planned, but the kernel had no `netem`.
+
+## What stands in the way
+
+A folder's objects are synced one by one. In a backup of five million, three quarters of the client's CPU time were the kernel's, and most threads were in `fsync` whenever we looked. One `syncfs` at the end would do, as a later backup checks each object that it finds, but neither Java nor Python has that call. A folder store syncs each object and its folder in the same way.
+
+Python's client still reads one shard at a time, and puts one object in a call. No backup was timed at full size, so half of what the disk and the link allow has not been shown.
