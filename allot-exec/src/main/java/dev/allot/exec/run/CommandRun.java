@@ -357,7 +357,8 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
   @Override
   public long heldBackMs() {
-    return output.heldBackMs() + times.movingFilesMs();
+    Supervision seen = supervision;
+    return output.heldBackMs() + times.movingFilesMs() + (seen == null ? 0 : seen.waivedMs());
   }
 
   @Override
@@ -1123,6 +1124,8 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
 
     @Override
     public void vacate() {
+      // An entered command may still have a device.
+      entrance.close();
       CommandRun.this.vacate();
     }
   }

@@ -65,6 +65,7 @@ final class Supervision {
   private boolean lostCell;
   private boolean pipesEmptyAtEnd;
   private int killedEarlier;
+  private volatile long waivedMs;
   private long giveUpAtNanos;
   private long killAtNanos;
   private @Nullable Long signalByNanos;
@@ -159,6 +160,18 @@ final class Supervision {
     return cutShort() ? grace.reason(spawn.code()) : null;
   }
 
+  /** Whether its work is done, and any other process is about to be killed without blame. */
+  private boolean onlyWaivedLeftovers() {
+    return spawn.mainEnded() && grace.waived() && !terminated;
+  }
+
+  /**
+   * For how long those lived on, which is charged but outside its time limit. Any thread may ask.
+   */
+  long waivedMs() {
+    return waivedMs;
+  }
+
   CpuWatch cpu() {
     return cpu;
   }
@@ -227,6 +240,9 @@ final class Supervision {
       } finally {
         desired.setAlarm(null);
         limits.end();
+      }
+      if (onlyWaivedLeftovers()) {
+        waivedMs = Math.ceilDiv(spawn.wholeLifeNanos() - spawn.lifeNanos(), 1_000_000);
       }
       if (spawn.mainEnded()) {
         cpu.end(times.end(spawn.wholeLifeNanos() + enteredNanos), desired.speed());
@@ -445,8 +461,8 @@ final class Supervision {
         processes.signal(signal, spawn.livingMainPid(), spawn.hasServer());
       }
     }
-    if (terminated && desired.terminateWanted()) {
-      // A second one might cut short what the first has begun.
+    if ((terminated || onlyWaivedLeftovers()) && desired.terminateWanted()) {
+      // A second one might cut short what the first has begun, and a finished task needs none.
       desired.setTerminate(false);
     } else if (desired.terminateWanted()) {
       long lookedAtNanos = System.nanoTime();

@@ -178,4 +178,18 @@ class PhaseTest extends RunnerCase {
     assertThat(task.exit().join().code()).isZero();
     assertThat(task.run().heldBackMs()).isGreaterThanOrEqualTo(100);
   }
+
+  @Test
+  void aStopThatFindsOnlyWaivedLeftoversDoesNotCountAndNorDoesTheirTime() throws Exception {
+    String script = "(while kill -0 $$; do sleep 0.01; done 2>&-; echo alone; exec sleep 600) &";
+    TestRunner.Started task =
+        peer.start(TestRunner.shell("a", script).toBuilder().killLeftovers(true).build());
+    await(() -> peer.printed(task).contains("alone"));
+
+    task.run().terminate();
+
+    assertThat(task.exit().join().killed()).isFalse();
+    assertThat(task.exit().join().code()).isZero();
+    assertThat(task.run().heldBackMs()).isGreaterThan(500);
+  }
 }
