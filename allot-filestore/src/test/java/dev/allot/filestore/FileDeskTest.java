@@ -11,17 +11,21 @@ import dev.allot.api.FileSet;
 import dev.allot.api.Output;
 import dev.allot.api.Task;
 import dev.allot.env.Credential;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.files.FileSets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileDeskTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -85,5 +89,26 @@ class FileDeskTest extends StoreCase {
     assertThatThrownBy(() -> desk.serve(new Credential("t", 1, "a", 1), call))
         .isInstanceOfSatisfying(
             ApiException.class, e -> assertThat(e.error().code()).isEqualTo(code));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "storm-3: the desk knows only the lives of a worker that the view still lists",
+      withExceptions = ApiException.class)
+  void aWorkerThatHasJoinedAgainMayCopyAnEarlierAttemptsOutput() {
+    var worker = new Credential("t", 1, "a", 1);
+    PeerId life = PeerId.draw(new Random(1), worker);
+    Task task = task("1", "waiting", "'attempts': 1, 'peers': ['" + life + "']");
+    PoolFacts withTask =
+        Reflection.newProxy(
+            PoolFacts.class,
+            (_, method, arguments) ->
+                method.getName().equals("task") ? task : method.invoke(pool, arguments));
+    var output = new StoredOutput(store, new Quotas(store), pool, true, log);
+    var desk = new FileDesk(this::depot, store, null, output, withTask);
+    var stream = new EndedStream(1, "a", "1", 0, 1, Output.Stream.STDOUT, "f", 1, null, true);
+    var call = new FileCall.PutOutput(stream, List.of(new Runner.Output(0, new byte[1], true)));
+
+    assertThat(desk.serve(worker, call)).isEqualTo(FileCall.Result.DONE);
   }
 }

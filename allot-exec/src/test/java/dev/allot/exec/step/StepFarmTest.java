@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps for which there is no room yet wait for it. */
 class StepFarmTest extends RunnerCase {
@@ -45,6 +46,26 @@ class StepFarmTest extends RunnerCase {
             """);
 
     TestRunner.assertEnded(exit, 0, "");
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "phase-5: waiting steps hold every call that a job may have open",
+      withExceptions = AssertionError.class)
+  void aStepCanStartAnotherThoughOverAThousandWait() throws IOException {
+    Runner.Exit exit =
+        run(
+            """
+            srun -n1 sh -c ': >begun; until [ -e go ]; do sleep 0.1; done; srun -n1 touch done' &
+            until [ -e begun ]; do sleep 0.01; done
+            for n in $(seq 1200); do srun -n2 true & done 2>/dev/null
+            sleep 2; : >go
+            for n in $(seq 50); do [ -e done ] || sleep 0.1; done
+            ls done; kill -9 $(jobs -p) 2>/dev/null; exit 0
+            """);
+
+    TestRunner.assertEnded(exit, 0, "done\n");
   }
 
   private Runner.Exit run(String script) throws IOException {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer's process ends under a command that has run for 10 s of 100. */
 class KeptRunsStoriesTest {
@@ -192,6 +193,25 @@ class KeptRunsStoriesTest {
 
     assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
     assertThat(resultOf(stage.task(id)).chargedMs() >= 10_000).isEqualTo(comesBack);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "steward-9: a cancelled run is adopted only with its lane's permits",
+      withExceptions = AssertionError.class)
+  void itIsStoppedInOrderThoughAnotherTaskHasTakenItsLanesCap() {
+    stage = stageOf(new Lanes.Node(1.0, 1, null, null, null, null), 5, 1);
+    String id = start(ONCE);
+    stage.submit(1, Stage.sleep("a", 600_000));
+    worker().setServiceManager(() -> {});
+    restart(StopRequest.of(worker().name()));
+    stage.world.runForMs(10_000);
+    stage.<Task>call((api, reply) -> api.cancel(id, reply));
+    stage.pool.start(worker());
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.CANCELLED);
+    assertThat(resultOf(stage.task(id)).chargedMs()).isGreaterThanOrEqualTo(10_000);
   }
 
   @Test
