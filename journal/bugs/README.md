@@ -11,6 +11,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Test |
 | --- | --- | --- |
 | Q1, Q4 | [Output is lost with a disk, or in a crash.](../limits-that-were-bugs.md) | `test_stored_output.py` |
+| storm-3 and storm-6 of 0.9.0, in part | An earlier attempt's output is [given up](parked-attempts-output-was-given-up.md), or [disowned after a restore](adoption-disowned-stored-output.md). | `FileDeskTest`, `StoredOutputTest` |
+| steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
+| phase-5 | [Steps inside steps hang a large farm.](steps-inside-steps-hang-a-large-farm.md) | `StepFarmTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../limits-that-were-bugs.md) | `MachineEndTest`, `test_open_bugs.py` |
 | client-15 of 0.9.0, in part | [An executor's job succeeds after `sys.exit(1)`.](executor-ended-its-job-wrongly.md) | `test_executor_job.py` |
@@ -59,8 +62,12 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
-| storm-3, warden-8 and steward-9 of 0.9.0, in part | A token worker gives up an old attempt's output, a restart waits for the file store, and a cancel under a full cap gives no SIGTERM. | None has been written. |
-| ranks-2, in part | [`mpirun -genvall` passes on the first machine's devices.](mpich-gave-all-ranks-the-first-machines-devices.md) | It needs MPICH, which CI lacks. |
+| warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
+| warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | The wait is on purpose, as its deletions may still arrive. |
+| guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
+| caller-22 | [`submit` runs out of memory for many large folders.](submit-ran-out-of-memory-for-folders.md) | It was seen once, and needs 720,000 files. |
+| | A notify program that ends by `kill 0` is run again, a hung health check outlives its peer, and a peer's next process does not know of [a task that cannot be killed](unkillable-process-lost-its-gpu.md). | None has been written. |
+| ranks-2, in part | [`mpirun -genvall` passes on the first machine's devices.](mpich-gave-all-ranks-the-first-machines-devices.md) | It needs workers with different devices in use, which the trials' pool lacks. |
 | day-2, in part | [A tensor in shared memory is copied.](writes-to-a-memmap-vanished.md) | It needs PyTorch, which CI lacks. |
 | caller-8, in part | [A killed `scancel -t PENDING` leaves its job held.](scancel-of-pending-jobs-killed-running-ones.md) | It is a race with SIGKILL. |
 | Q17, Q25 | [A refused fork is missed, and pids repeat.](../limits-that-were-bugs.md) | They need another kernel, or very many processes. |

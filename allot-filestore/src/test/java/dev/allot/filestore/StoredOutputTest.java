@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredOutputTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -166,6 +167,18 @@ class StoredOutputTest extends StoreCase {
     assertThat(stored(adopted)).isEqualTo(LONG);
     era = 2;
     assertThat(stored(adopted)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "storm-6: a copy does not say that it was made after the restore",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatWasMadeAfterARestore() throws IOException {
+    era = 2;
+    peer(WORKER).keep(print("1-1-1", LONG, true));
+    Task adopted = task("1-1-1", "running", "'attempts': 2, 'peers': ['heir', 'heir']");
+
+    assertThat(stored(adopted)).isEqualTo(LONG);
   }
 
   @Test
