@@ -13,7 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Takes a request's keys out of its job's settled gaps in steps, ahead of its settlement, as they
- * may be spread over them all. The request's own gap lists them until then, so none is forgotten.
+ * may be spread over them all. A step takes only keys that the request's own gap lists at that
+ * moment, as another settlement may have moved some from there to the very gap that it reads.
  */
 final class EarlyStrikes {
   /** A settlement that is never finished leaves its entry. */
@@ -51,7 +52,9 @@ final class EarlyStrikes {
       if (records.gaps.mayList(record, gap, progress.sought)) {
         due.add(gap);
         if (due.size() > 1 && tasksIn(record, due) > GapRows.TASKS_PER_STEP) {
-          due.subList(0, due.size() - 1).forEach(each -> strike(record, each, progress));
+          Set<String> own = Registry.keysOf(records.gaps.tasksOf(record, request));
+          own.retainAll(progress.keys);
+          due.subList(0, due.size() - 1).forEach(each -> strike(record, each, own, progress));
           records.save(record);
           return false;
         }
@@ -66,11 +69,11 @@ final class EarlyStrikes {
     return new Progress(keys, GapRows.sought(keys, List.of()), new HashSet<>(), new HashSet<>());
   }
 
-  private void strike(JobRecord record, long request, Progress progress) {
+  private void strike(JobRecord record, long request, Set<String> keys, Progress progress) {
     List<DeclaredTask> rest = new ArrayList<>();
     for (DeclaredTask task : records.gaps.tasksOf(record, request)) {
       String key = task.firstKey();
-      if (key != null && progress.keys.contains(key)) {
+      if (key != null && keys.contains(key)) {
         progress.struck.add(key);
       } else {
         rest.add(task);

@@ -582,7 +582,7 @@ public final class Registry {
     return tasks;
   }
 
-  private static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
+  static Set<String> keysOf(Iterable<DeclaredTask> tasks) {
     return Streams.stream(tasks)
         .map(DeclaredTask::firstKey)
         .filter(Objects::nonNull)

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import dev.allot.api.TaskBatch;
 import static dev.allot.sim.stories.Stage.inJob;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
@@ -289,6 +290,33 @@ class MissingTasksStoriesTest {
     assertLacks(1, follower);
     stage.submit(List.of(last));
     assertSucceeds(follower);
+  }
+
+  @Test
+  @Tag("sweep")
+  void aJobStillLacksWhatOverlappingResendsWereAllRefused() {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null, 4L), "b", lane(1)));
+    stage.world.runForMs(1_000);
+    List<TaskRequest> all = frames(0, 95_999);
+    List<List<TaskRequest>> blocks = Lists.partition(all, 6_000);
+    blocks.forEach(some -> stage.send(some, part("p", 0, false)));
+    long missing = stage.jobs("frames").getFirst().missing();
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(40));
+
+    // The first has a task of every gap, and the others settle between its steps.
+    List<TaskRequest> wide = blocks.stream().map(List::getLast).toList();
+    for (List<TaskRequest> tasks : List.of(wide, blocks.get(13), blocks.get(14), blocks.get(15))) {
+      TaskBatch batch = new TaskBatch(tasks, List.of(part("p", 0, false)));
+      stage
+          .pool
+          .host(0)
+          .<List<Submission>>call(
+              (api, reply) -> api.submit(batch, null, reply), Reply.of(_ -> {}, _ -> {}));
+      stage.world.runForMs(5);
+    }
+    stage.world.runForMs(4_000);
+
+    assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(missing);
   }
 
   @Test
