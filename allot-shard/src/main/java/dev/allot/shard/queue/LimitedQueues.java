@@ -1,10 +1,15 @@
 package dev.allot.shard.queue;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
 import dev.allot.shard.model.JobPermitReport.Turn;
+import dev.allot.task.Shape;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +26,11 @@ import java.util.function.Predicate;
 final class LimitedQueues {
   private static final int MOST_NEAR = 32;
 
+  /** Besides those, as the first ones may all wait for a peer that later ones do not need. */
+  private static final int NEAR_OF_EACH_SHAPE = 4;
+
   /** No more come near while this many have permits that they cannot use yet. */
-  private static final int MOST_PERMITTED = 128;
+  private static final int MOST_PERMITTED = 1_000;
 
   private static final int MOST_KEPT_BACK_LISTED = 1_000;
   private static final int SORTED_PER_STEP = 100;
@@ -41,6 +49,8 @@ final class LimitedQueues {
 
   private final Map<TaskQueue, Far> far = new HashMap<>();
   private final NavigableSet<Far> ready = new TreeSet<>(ORDER);
+  private final SetMultimap<Shape, Far> readyByShape =
+      Multimaps.newSetMultimap(new LinkedHashMap<>(), () -> new TreeSet<>(ORDER));
   private final NavigableSet<Far> keptBack = new TreeSet<>(ORDER);
   private final TreeMultiset<Integer> farLimits = TreeMultiset.create();
 
@@ -81,6 +91,7 @@ final class LimitedQueues {
     Far known = far.remove(queue);
     if (known != null) {
       ready.remove(known);
+      readyByShape.remove(queue.key().shape(), known);
       keptBack.remove(known);
       farLimits.remove(known.limit);
       farWithoutItem -= known.withoutItem ? 1 : 0;
@@ -116,10 +127,16 @@ final class LimitedQueues {
         moveFar(queue, open);
       }
     }
-    for (int i = 0; i < Math.min(room, MOST_NEAR) && !ready.isEmpty(); i++) {
-      TaskQueue queue = ready.getFirst().queue;
-      remove(queue);
-      near.add(queue);
+    List<Far> first =
+        new ArrayList<>(ready.stream().limit(Math.clamp(room, 0, MOST_NEAR)).toList());
+    if (room > 0) {
+      for (Collection<Far> alike : readyByShape.asMap().values()) {
+        alike.stream().limit(NEAR_OF_EACH_SHAPE).forEach(first::add);
+      }
+    }
+    for (Far each : first) {
+      remove(each.queue);
+      near.add(each.queue);
     }
     return before;
   }
@@ -161,8 +178,11 @@ final class LimitedQueues {
     farWithoutItem += withoutItem ? 1 : 0;
     far.put(queue, place);
     farLimits.add(place.limit);
-    if (!queue.cancelling) {
-      (isReady ? ready : keptBack).add(place);
+    if (isReady && !queue.cancelling) {
+      ready.add(place);
+      readyByShape.put(queue.key().shape(), place);
+    } else if (!queue.cancelling) {
+      keptBack.add(place);
     }
   }
 

@@ -192,6 +192,25 @@ class ItemOrderStoriesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void smallTasksStartBehindManyQueuesThatWaitForALargePeer(boolean withItems) {
+    Stage mixed = new Stage(1, Map.of("a", lane(1)), peers(3, 4), peers(1, 8, "large"));
+    mixed.submit(
+        IntStream.rangeClosed(1, 240)
+            .mapToObj(
+                i ->
+                    (i <= 200 ? item(i).slots(8).sleepMs(600_000L) : item(i))
+                        .key((withItems ? "j:" : "k") + i)
+                        .priority(240 - i)
+                        .maxRunning(1_000)
+                        .build())
+            .toList());
+    mixed.world.runForMs(5_000);
+
+    assertThat(mixed.jobs("j")).map(Job::succeeded).containsExactly(40L);
+  }
+
   @Test
   @Tag("sweep")
   void limitedJobsThatHaveFinishedTakeNoOthersOrder() {
