@@ -156,11 +156,14 @@ final class Operator {
     return false;
   }
 
-  /** As the manual says, restarts the workers outside the pool whose `--join` leads nowhere. */
-  void redirectWorkers() {
+  /**
+   * As the manual says, restarts the workers outside the pool whose `--join` leads nowhere, and
+   * likewise a new stable peer. One that has had a view must find the pool by that.
+   */
+  void redirectStrays() {
     for (SimulatedHost host : pool.hosts()) {
-      if (host.group().workerOnly()
-          && host.machine().running()
+      if (host.machine().running()
+          && (host.group().workerOnly() || host.machine().disk().file("view") == null)
           && views.latest().member(requireNonNull(host.peer()).id()) == null
           && Collections.disjoint(host.join(), doorsFor(host))) {
         log.accept("operator: gave " + host + " a new --join");

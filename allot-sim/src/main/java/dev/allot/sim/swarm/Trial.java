@@ -529,7 +529,7 @@ public final class Trial {
       if (waitedMs >= RECOVERY_MS + (mayAsk ? 2 * OPERATOR_PATIENCE_MS : 0)) {
         throw PROGRESS.broken("the healed pool is not whole: %s", operator.complaints());
       }
-      operator.redirectWorkers();
+      operator.redirectStrays();
       if (mayAsk) {
         operator.intervene(losses.machineLost());
       }
