@@ -90,6 +90,10 @@ class Machines(SlurmTestCase):
         for size in "-N1", "-N2":
             self.assertEqual(self.job(size, code), ["ran"])
 
+    def test_a_ranks_list_of_machines_is_as_long_as_its_counts_of_tasks(self) -> None:
+        code = "srun -N1 -n1 sh -c 'echo $SLURM_NODELIST $SLURM_TASKS_PER_NODE $SLURM_JOB_NODELIST'"
+        self.assertRegex(self.job("-N2 -n4", code)[0], r"^([^,]+) 1 \1,\1$")
+
     def test_allot_submit_brings_its_own_srun(self) -> None:
         printed = self.ok(
             "allot submit --lane batch --machines 4 --slots 2 --wait -- sh -c"

@@ -4,8 +4,8 @@ A model tester of clients found it. With `LABELS = list(set(WORDS))` in a module
 
 **Cause.** A set's order follows a secret that each process draws, and a peer imports the module anew. No variable can give it the program's secret.
 
-**Fix.** If a module's text makes a set, a call carries two checksums of each table of texts that it reads there: one as it is, and one sorted. The peer refuses the call if only the order differs.
+**Fix.** If the text of a module, or of one that it imports, makes a set, a call carries two checksums of each table of texts that it reads there, also in a class or a dict (carry-9): one as it is, and one sorted. The peer refuses the call if only the order differs.
 
-**What is left.** It does not see a table inside an object, or a module that the call imports only as it runs.
+**What is left.** It does not see a table inside an instance, or a module that the call imports only as it runs.
 
 **Test.** `test_a_table_in_the_order_of_a_set_is_refused` in `test_own_modules.py`.

@@ -1,4 +1,4 @@
-# Python calls lost their working folder in silence (day-3 of 0.9.0)
+# Python calls lost their working folder in silence (day-3 of 0.9.0, and carry-1 and 5)
 
 A model tester of a day's work found it.
 
@@ -10,10 +10,12 @@ A model tester of a day's work found it.
 
 Sending `cwd` always was the simple way. It would fail every call on a pool with no shared disk, though most calls need no folder. A folder with no permissions would not do either, as `glob` hides the error.
 
-**Cost.** A call that wrote throwaway files to its working folder now writes them to the program's, as in a local pool, or fails. `$TMPDIR` is the place for those.
+**Cost.** A call that wrote throwaway files to its working folder now writes them to the program's, as in a local pool, or fails. `$TMPDIR` is the place for those. A model tester of the fixes showed the worst of that (carry-1): calls that each used `input.txt` read each other's, and overwrote the user's file, with no error. It stands, as the other choice leaves every relative path wrong or refused, and no check sees what a child process writes.
 
 **What is left.** Where the folder is not shared, `os.path.exists` answers no, and Python has no audit event for that. Nor does the hook see what a child process or a C library lists.
 
 **Tests.** `test_surroundings.py`. `test_a_call_sees_nothing_that_an_earlier_one_left` now litters `$TMPDIR`.
 
 **What failed.** The new code made the program that goes with each task 633 bytes longer, and a call of 250 KB no longer fitted. Its variables now travel as single letters, which took it from 11,490 bytes to 10,193.
+
+The stand-in first lay directly in the scratch folder, so a write to `../models` vanished there (carry-5). It now lies as deep as the program's folder, and all above it is watched too.

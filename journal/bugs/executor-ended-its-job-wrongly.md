@@ -10,6 +10,8 @@ A model tester of clients found both.
 
 **Cost.** An `--after` follower of a job with a cancelled call is cancelled at the job's end, and no longer at once. A `shutdown` inside an `except` block fails the job, even where that exception was the loop's normal end.
 
+**What failed.** The first fix took `GeneratorExit` for a crash, so a generator that held an executor and was read by `zip` failed its whole job. A model tester of the fixes found that (carry-6). It now counts as a normal end.
+
 **What is left.** Python tells no exit handler the exit code. So `sys.exit(1)` outside any `with` or `finally` still closes the job as whole, as does an exception that is caught outside them.
 
 **Tests.** `test_executor_job.py`.

@@ -11,3 +11,5 @@ Id: ranks-2 of 0.9.0. A model tester of the workers found it.
 **Left.** `mpirun -genvall` overrides the setting, and still gives the wrong names.
 
 **Test.** `CrewDevicesTest` checks the variables. No test in the project runs MPICH with devices.
+
+**What failed.** The ranks then also inherited the `SLURM_NTASKS` of the step that starts the proxies, and shared out their rows wrongly. A model tester of the fixes found that (carry-12). That step now has `--preserve-env`.

@@ -352,7 +352,7 @@ class _CallPickler(_annotations.AnnotationsPickler):
 
     def _note_globals(self, function: FunctionType, named: dict[str, Any]) -> None:
         for name, used in named.items():
-            self._generators.take_within(used, function.__code__)
+            self._generators.take_within(used, function)
             self._imported.note(used, name)
         cells = gc.get_referents(*function.__closure__ or ())
         for used in *cells, *gc.get_referents(function.__defaults__, function.__kwdefaults__):

@@ -93,7 +93,8 @@ def orders_to_check(reach: Generators, set_up: SetUp) -> list[tuple[str, str, in
     found = []
     for module, name in sorted(set(_read_by(reach))):
         table = namespace_of(module).get(name)
-        if not set_up.is_fresh(module) and _makes_sets(_file_of(module)):
+        sources = filter(is_own_module, (module, *_imports_of(module)))
+        if not set_up.is_fresh(module) and any(map(_makes_sets, map(_file_of, sources))):
             texts = _globals.texts_in(table)
             if len(texts) > 1:
                 found.append((module, name, *_checksums(texts)))

@@ -1,6 +1,6 @@
 """Gives a call its program's working folder, or fails it for needing that. Part of `_program`."""
 
-# ruff: noqa: PTH100, PTH102, PTH109, PTH110, PTH116, PTH208
+# ruff: noqa: PTH100, PTH103, PTH109, PTH110, PTH116, PTH208
 
 import os
 import sys
@@ -41,8 +41,9 @@ class WorkingFolder:
             is_shared = False
         if not is_shared:
             self._stand_in = f"{scratch}/.cwd"
-            os.mkdir(self._stand_in)
-            os.chdir(self._stand_in)
+            # It lies as deep as the program's, so that `..` leads to a stand-in too.
+            os.makedirs(self._stand_in + path, exist_ok=True)
+            os.chdir(self._stand_in + path)
             sys.addaudithook(self._note)
         os.environ["PWD"] = os.getcwd()
 
@@ -55,11 +56,13 @@ class WorkingFolder:
                 self._has_listed = True
 
     def _entries(self) -> list[str]:
-        folder = os.open(self._stand_in, os.O_RDONLY)
-        try:
-            return os.listdir(folder)
-        finally:
+        found, path = [], self._stand_in
+        for inner in *filter(None, self._path.split("/")), "":
+            folder = os.open(path, os.O_RDONLY)
+            found += [name for name in os.listdir(folder) if name != inner]
             os.close(folder)
+            path += "/" + inner
+        return found
 
     def lack(self) -> str | None:
         left = self._stand_in and self._entries()

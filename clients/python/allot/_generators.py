@@ -6,6 +6,7 @@ import functools
 import gc
 import itertools
 import os
+import pickle
 import random
 import sys
 import threading
@@ -24,12 +25,10 @@ _locks: dict[int, threading.Lock] = {}
 # A longer one is data, and searching it would slow every call.
 _LONGEST_TABLE = 1000
 _BY_TEXT = {"getattr", "hasattr", "vars", "__dict__", "eval"}
-_METHODS = FunctionType, classmethod
+_METHODS = FunctionType, classmethod, property
 _DEEPEST_FIELD = 4
-# Code, or the names in it.
-_Reader = CodeType | tuple[str, ...]
-# Each call's copy of a seed sequence has so many children to itself.
-_CHILDREN_OF_A_CALL = 2048
+# A function, or the names in one.
+_Reader = FunctionType | tuple[str, ...]
 
 
 class Generators:
@@ -85,8 +84,14 @@ class Generators:
         In `RNGS[i]`, each call has a generator of its own already.
         """
         self.take(used, home)
-        for path, part in _named_parts(used, reader, _DEEPEST_FIELD):
-            if _is_generator(part):
+        seeds = getattr(sys.modules.get("numpy.random"), "SeedSequence", None)
+        for path, part in ((), used), *_named_parts(used, reader, _DEEPEST_FIELD):
+            # Either every call would get the same children, or `spawn(n)[i]` would not repeat.
+            if type(part) is seeds and "spawn" in _words_of(reader):
+                raise pickle.PicklingError(
+                    "it spawns from a global SeedSequence; pass each call a child as an argument"
+                )
+            if path and _is_generator(part):
                 self.take(part, home and (*home, *path))
 
     def has_passed(self, value: object) -> bool:
@@ -147,8 +152,8 @@ class Generators:
                 self._take_if_global(value)
             self.named.update((value.__name__, name) for name in names)
             namespace = vars(value) if names and is_own_module(value.__name__) else {}
-            if code := type(value) is FunctionType and value.__code__:
-                names, namespace = _names_in(code), value.__globals__
+            if is_function := type(value) is FunctionType:
+                names, namespace = _names_in(value.__code__), value.__globals__
             module = str(namespace.get("__name__"))
             if (is_own := is_own_module(module)) or module == "__main__":
                 if type(value) is FunctionType:
@@ -159,7 +164,9 @@ class Generators:
                     if is_own:
                         self.named.add((module, name))
                         self._read_in_modules.add(id(namespace[name]))
-                        self.take_within(namespace[name], code or names, (module, name))
+                        self.take_within(
+                            namespace[name], value if is_function else names, (module, name)
+                        )
                     left.append((namespace[name], names))
                     if type(namespace[name]) is ModuleType:
                         self._modules_by_name[name] = namespace[name]
@@ -196,7 +203,7 @@ def _named_parts(value: Any, reader: _Reader, depth: int) -> Iterator[tuple[tupl
     is_own = kind.__module__ == "__main__" or is_own_module(str(kind.__module__))
     if not depth or not (is_own or type(value) in (dict, SimpleNamespace, Namespace)):
         return
-    words = _words_in(reader) if isinstance(reader, CodeType) else reader
+    words = _words_of(reader)
     fields = dict(value) if type(value) is dict and len(value) <= _LONGEST_TABLE else {}
     for base in reversed(kind.__mro__[:-1]) if is_own else ():
         fields |= vars(base)
@@ -204,7 +211,9 @@ def _named_parts(value: Any, reader: _Reader, depth: int) -> Iterator[tuple[tupl
         fields |= object.__getattribute__(value, "__dict__")
     # A method may name further fields.
     methods = (
-        getattr(fields[w], "__func__", fields[w]) for w in words if type(fields.get(w)) in _METHODS
+        _code_behind(fields[w])[0] if type(fields[w]) is not FunctionType else fields[w]
+        for w in words
+        if type(fields.get(w)) in _METHODS
     )
     words += tuple(
         w for each in methods if type(each) is FunctionType for w in _words_in(each.__code__)
@@ -213,6 +222,15 @@ def _named_parts(value: Any, reader: _Reader, depth: int) -> Iterator[tuple[tupl
         yield (word,), fields[word]
         for path, part in _named_parts(fields[word], words, depth - 1):
             yield (word, *path), part
+
+
+def _words_of(reader: _Reader) -> tuple[str, ...]:
+    """With those of the functions that it names, as it may hand them a global."""
+    if not isinstance(reader, FunctionType):
+        return reader
+    named = map(reader.__globals__.get, _names_in(reader.__code__))
+    helpers = (each for each in named if type(each) is FunctionType)
+    return tuple(word for each in (reader, *helpers) for word in _words_in(each.__code__))
 
 
 @functools.lru_cache(maxsize=4096)
@@ -264,7 +282,7 @@ def _handed_on(code: CodeType) -> set[str]:
 
 def _is_generator(value: object) -> bool:
     numpy = sys.modules.get("numpy.random")
-    names = "Generator", "RandomState", "BitGenerator", "SeedSequence"
+    names = "Generator", "RandomState", "BitGenerator"
     kinds = [getattr(numpy, name) for name in names if hasattr(numpy, name)]
     kinds.append(getattr(sys.modules.get("torch"), "Generator", random.Random))
     kind = type(value)
@@ -302,9 +320,6 @@ def _split_off(generator: Any) -> Any:
         bits.state = type(bits)([*generator.bytes(32)]).state
     elif hasattr(generator, "random_raw"):
         generator.state = kind(generator.random_raw(4)).state
-    elif hasattr(generator, "n_children_spawned"):
-        first = 2**31 + generator.spawn(1)[0].spawn_key[-1] * _CHILDREN_OF_A_CALL
-        snapshot = kind(**generator.state | {"n_children_spawned": first})
     elif hasattr(generator, "manual_seed"):
         seed = sys.modules["torch"].randint(2**62, (), generator=generator, device=generator.device)
         generator.manual_seed(int(seed))

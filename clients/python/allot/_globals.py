@@ -91,7 +91,7 @@ def set_generator(given: Any, module: str, *path: str) -> Any:
     found = getattr(found, "func", found)
     found = getattr(found, "__self__", found)
     own, new = (getattr(each, "bit_generator", each) for each in (found, given))
-    if type(own) is not type(new) or hasattr(own, "n_children_spawned"):
+    if type(own) is not type(new):
         put: Any = operator.setitem if type(owner) is dict else setattr
         put(owner, path[-1], given)
         return given
@@ -99,11 +99,14 @@ def set_generator(given: Any, module: str, *path: str) -> Any:
     return found
 
 
-def texts_in(table: Any) -> tuple[str, ...]:
-    """Empty unless it is a list, a tuple or a dict of texts."""
+def texts_in(table: Any, *, is_inner: bool = False) -> tuple[str, ...]:
+    """Those of a list, a tuple or a dict of texts, and of such tables in a class or small dict."""
     is_table = type(table) in (list, tuple, dict)
     parts = (table, table.values()) if type(table) is dict else (table,) * is_table
-    return next((tuple(each) for each in parts if {*map(type, each)} == {str}), ())
+    texts = next((tuple(each) for each in parts if {*map(type, each)} == {str}), ())
+    holder = vars(table) if issubclass(type(table), type) else table if type(table) is dict else {}
+    inner = () if is_inner or len(holder) > 1000 else list(holder.values())
+    return *texts, *(text for each in inner for text in texts_in(each, is_inner=True))
 
 
 def checksum(texts: Any) -> int:

@@ -191,6 +191,8 @@ class Executor(futures.Executor):
         """
         error = sys.exc_info()[1]
         is_clean_exit = isinstance(error, SystemExit) and not error.code
+        # A generator that is read no further is like a loop that ends by `break`.
+        is_clean_exit |= isinstance(error, GeneratorExit) and not _has_crashed()
         if error is not None and error is not self._handled_at_start and not is_clean_exit:
             self._tracker.break_off()
         self._tracker.close(wait=wait, cancel=cancel_futures)
@@ -225,10 +227,13 @@ def _start_afresh() -> None:
 @atexit.register
 def _close_jobs() -> None:
     """A program need not shut its executors down. Only one that is killed leaves its jobs open."""
-    # At a prompt, an exception does not end the program.
-    has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
     for executor in list(_executors):
-        executor._tracker.close_at_exit(has_crashed=has_crashed)
+        executor._tracker.close_at_exit(has_crashed=_has_crashed())
+
+
+def _has_crashed() -> bool:
+    """At a prompt, an exception does not end the program."""
+    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")
 
 
 if hasattr(os, "register_at_fork"):

@@ -32,6 +32,7 @@ class ExecutorJobTest(SharingTestCase):
             "with pool: sys.exit()": "succeeded",
             "with pool: pool.seal(); 1 / 0": "succeeded",
             "pool.shutdown(); 1 / 0": "succeeded",
+            "def values():\n with pool: yield 1\nnext(values())": "succeeded",
             "": "succeeded",
         }
         for ending, state in endings.items():

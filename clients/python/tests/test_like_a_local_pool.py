@@ -136,22 +136,27 @@ class LikeALocalPoolTest(ScriptTestCase):
                 shared = random.Random(1)
                 def __init__(self): self.rng = random.Random(1)
                 def step(self): return self.rng.random()
+                noise = property(step)
             SIM = Sim()
             def a(_): return CFG.rng.random()
             def b(_): return RNGS["a"].random()
             def c(_): return Sim.shared.random()
             def d(_): return SIM.step()
             def e(_): return nr.Generator(BITS).random()
-            def f(_): return nr.default_rng(SEEDS.spawn(1)[0]).random()
+            def helper(given): return given.rng.random()
+            def f(_): return helper(CFG)
+            def g(_): return SIM.noise
+            def spawns(): return SEEDS.spawn(1)
             def fixed(_): return nr.default_rng(SEEDS).random(), OWN[0].random()
-            DRAWS = a, b, c, d, e, f, fixed
+            DRAWS = a, b, c, d, e, f, g, fixed
         """
         script = f"""{text}
             with new_pool() as pool:
                 draws = *DRAWS, *own_module("dice", {text!r}).DRAWS
                 print(*(len(set(pool.map(draw, range(3)))) for draw in draws))
+                print("pass each call a child" in str(pool.submit(spawns).exception()))
         """
-        self.assert_prints(" ".join("3333331" * 2), script, "allot")
+        self.assert_prints(" ".join("33333331" * 2) + "\nTrue", script, "allot")
 
     def test_a_change_by_the_scripts_name_for_an_object_is_refused(self) -> None:
         script = """

@@ -45,15 +45,20 @@ class OwnModulesTest(alike.ScriptTestCase):
             model = own_module("model", '''
                 LABELS = list({str(n) for n in range(50)})
                 SORTED, INDEX = sorted(LABELS), {text: n for n, text in enumerate(LABELS)}
+                CFG = {"labels": LABELS, "epochs": 3}
+                class Config: NAMES = tuple(LABELS)
                 def first(): return SORTED[0]
+                def of_dict(): return CFG["labels"]
+                def of_class(): return Config.NAMES
                 def label(): return LABELS[0]
                 def index(): return INDEX["0"]
             ''')
             with new_pool() as pool:
-                errors = [pool.submit(fn).exception() for fn in (model.label, model.index)]
+                calls = model.label, model.index, model.of_dict, model.of_class
+                errors = [pool.submit(fn).exception() for fn in calls]
             print(call(model.first), *("has another order" in str(each) for each in errors))
         """
-        self.assert_prints("0 True True", script, "allot")
+        self.assert_prints("0 True True True True", script, "allot")
 
     def test_imported_tables_keep_their_closures_and_keys(self) -> None:
         script = """

@@ -50,6 +50,7 @@ class SurroundingsTest(SharingTestCase):
         path, inode, boot = identify_folder()
         needy: list[Any] = [Path("model").touch, lambda: glob.glob("data/*")]  # noqa: PTH207
         needy.append(lambda: list(Path.cwd().glob("data/*")))
+        needy += Path("../model").touch, lambda: glob.glob("../data/*")  # noqa: PTH207
         namesakes = [("/no/such/folder", inode, boot), (path, inode + 1, boot)]
         namesakes += [(path, inode, "another machine")] if boot else []
         for folder in namesakes:
@@ -83,6 +84,15 @@ class SurroundingsTest(SharingTestCase):
         self.assertTrue(mapped.flags.writeable)
         for private in np.memmap("out", float, "c"), mapped.copy(), mapped + 1:
             self.assertIsNone(executor.submit(put, private).result(PATIENCE_S))
+
+    @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
+    @unittest.expectedFailure  # `ufunc.at` ignores the flag, as PyTorch does.
+    def test_so_does_one_that_does_not_ask_whether_it_may(self) -> None:
+        import numpy as np
+
+        mapped = np.memmap("out", float, "w+", shape=8)
+        future = self.executor().submit(lambda array: np.add.at(array, [0], 1), mapped)
+        self.assertIsNotNone(future.exception(PATIENCE_S))
 
     def test_a_preloaded_pytorch_is_seeded_again_for_each_call(self) -> None:
         Path("torch").mkdir()

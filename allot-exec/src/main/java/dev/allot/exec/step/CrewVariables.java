@@ -50,7 +50,8 @@ final class CrewVariables {
       own.put("HYDRA_ENV", "none");
       own.put(
           "HYDRA_LAUNCHER_EXTRA_ARGS",
-          ("--export=ALL " + given.getOrDefault("HYDRA_LAUNCHER_EXTRA_ARGS", "")).strip());
+          ("--export=ALL --preserve-env " + given.getOrDefault("HYDRA_LAUNCHER_EXTRA_ARGS", ""))
+              .strip());
     }
     boolean isJob = StepPlan.isJob(given);
     String cpus = isJob ? given.get("SLURM_CPUS_ON_NODE") : null;

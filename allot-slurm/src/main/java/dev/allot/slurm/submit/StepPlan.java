@@ -227,6 +227,10 @@ public final class StepPlan {
     for (int node = 0; node < places.size(); node++) {
       Map<String, String> ofNode = variablesOn(places.get(node).machine(), node, ranks.size());
       ofNode.put("SLURM_STEP_NODELIST", names);
+      if (!options.has("preserve-env") && !onOwnTerminal()) {
+        // MPICH pairs it with SLURM_TASKS_PER_NODE.
+        ofNode.put("SLURM_NODELIST", names);
+      }
       for (int local = 0; local < size.tasksOn(node); local++) {
         ranks.add(rank(ranks.size(), local, places.get(node), ofNode));
       }
