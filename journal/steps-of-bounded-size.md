@@ -25,6 +25,17 @@ In 0.9.0 only new tasks passed admission and took fair turns. All other work on 
 
 Other work shared the four cores in all these runs.
 
+## Beside a full pool
+
+Two lanes at 3:1 kept 500 slots full of sleeps of 2 to 6 s, and a worker was killed after 20 s. Each script ran once, on shared cores.
+
+| Load | The smaller lane's part | A third lane's wait: median, p99, worst | The worker was removed after |
+| --- | --- | --- | --- |
+| 8,000 senders of one job | 25.1% | 0.03, 0.37 and 13.4 s | 13.3 s |
+| 4,000 followers of 100 jobs | 25.2% | 0.04, 0.24 and 0.43 s | 13.7 s |
+
+The wait of 13.4 s was probably that of a task on the killed worker. One stable peer was passed over in the second run.
+
 ## How it is guarded
 
 `StepMeter` finds the largest step of a simulated pool, by the bytes that it reads and writes. `StepSizeStoriesTest` builds a state at one size and at eight times that, and allows the largest step to double. The meter sees no CPU time that touches no row. One of these tests was first written at 16,000 lacking tasks, which is too few to fill a step, and was raised to 32,000.

@@ -2,6 +2,7 @@ package dev.allot.shard.record;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.allot.shard.model.DeclaredTask;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,7 +38,9 @@ final class EarlyStrikes {
     Id id = new Id(record.id, request);
     List<Long> settled =
         record.gaps.keySet().stream().filter(gap -> gapOf(record, gap).stage().settled()).toList();
-    if (!begun.containsKey(id) && tasksIn(record, settled) <= GapRows.TASKS_PER_STEP) {
+    if (!begun.containsKey(id)
+        && (tasksIn(record, settled) <= GapRows.TASKS_PER_STEP
+            || hasTwinInConflict(record, request))) {
       return true;
     }
     if (!begun.containsKey(id) && begun.size() == MOST_BEGUN) {
@@ -63,6 +66,16 @@ final class EarlyStrikes {
       }
     }
     return true;
+  }
+
+  /**
+   * A new owner would take a task that was struck early for a new one, which stands for its twin.
+   */
+  private boolean hasTwinInConflict(JobRecord record, long request) {
+    List<DeclaredTask> own = records.gaps.tasksOf(record, request);
+    int[] contents = GapRows.sought(List.of(), Lists.transform(own, DeclaredTask::digest));
+    return record.gaps.keySet().stream()
+        .anyMatch(gap -> records.gaps.mayList(record, gap, contents));
   }
 
   private static Progress begin(Set<String> keys) {

@@ -20,8 +20,10 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.lane.Lane;
+import dev.allot.lane.LaneTree;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
+import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -317,6 +319,48 @@ class MissingTasksStoriesTest {
     stage.world.runForMs(4_000);
 
     assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(missing);
+  }
+
+  @Test
+  @Tag("sweep")
+  void aResendWhoseHomeMovesDoesNotStandForItsTwinInConflict() {
+    stage.submit(List.of(inJob("a", "yesterday").withKey("taken")));
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null, 4L), "b", lane(1)));
+    stage.world.runForMs(1_000);
+    TaskRequest twin = OTHER.toBuilder().hold(true).build();
+    List<List<TaskRequest>> blocks =
+        Lists.partition(
+            IntStream.range(0, 60_000).mapToObj(i -> twin.withKey("f" + i)).toList(), 6_000);
+    blocks.forEach(some -> stage.send(some, part("p", 0, false)));
+    stage.send(List.of(twin.withKey("taken")), part("p", 0, false));
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null), "b", lane(1)));
+    stage.world.runForMs(60_000);
+    long missing = stage.jobs("frames").getFirst().missing();
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(40));
+    LaneTree lanes = stage.view().poolConfig().lanes();
+    List<SimulatedHost> home =
+        stage.replicas(JobRef.named(requireNonNull(lanes.leaf("a")), "frames").homeIn(lanes));
+
+    List<TaskRequest> wide = blocks.stream().map(List::getLast).toList();
+    stage.world.watch(
+        new Observer() {
+          private boolean armed = true;
+
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            // It may go by way of another peer.
+            if (armed && envelope.body().toString().contains("SettleJobs")) {
+              armed = false;
+              stage.world.afterMs(100, home.getFirst().machine()::crash);
+            }
+          }
+        });
+    stage.<List<Submission>>call(home.get(1), (api, reply) -> api.submit(wide, reply));
+    stage.world.runForMs(3_000);
+    stage.pool.start(home.getFirst());
+    stage.world.runForMs(20_000);
+
+    assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(missing - wide.size());
   }
 
   @Test
