@@ -80,7 +80,8 @@ class Machines(SlurmTestCase):
         self.assertEqual(self.job("-N3", code), ["allot-member"] * 2)
 
     def test_ranks_are_not_dealt_out_in_blocks_if_it_asks_for_another_way(self) -> None:
-        code = "srun -m block:cyclic true; srun -n2 -m cyclic true; ! srun -m cyclic true"
+        code = "srun -m block:cyclic true\nsrun -m Pack true\nsrun -n2 -m cyclic true\n"
+        code += "! srun -m cyclic true"
         self.assertRegex(self.job("-N2 -n4", code)[-1], "--distribution=cyclic is not supported")
         self.assertIn("--distribution=plane", self.fails("sbatch -N2 -m plane=2 --wrap true"))
 

@@ -12,10 +12,10 @@ class Meanings(SlurmTestCase):
         return job
 
     def test_bash_env_is_read_only_by_the_users_own_shells(self) -> None:
-        (self.work / "defaults").write_text("export THREADS=1 EXTRA=1")
+        (self.work / "defaults").write_text("IFS=:; export THREADS=1 EXTRA=1 SBATCH_ACCOUNT=batch")
         (self.work / "job").write_text("#!/bin/bash\nunset EXTRA; THREADS=8 srun env >step")
         (self.work / "env").write_text("#!/usr/bin/env -S sh -c env")
-        self.ok("""export BASH_ENV=$PWD/defaults
+        self.ok("""export BASH_ENV=$PWD/defaults; unset SBATCH_ACCOUNT
             THREADS=8 sbatch -W -o script env; sbatch -W job""")
         for name in "script", "step":
             lines = (self.work / name).read_text().splitlines()

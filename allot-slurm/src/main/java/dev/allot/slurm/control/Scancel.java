@@ -2,6 +2,7 @@ package dev.allot.slurm.control;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.Task;
 import dev.allot.api.TaskSignal;
 import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.common.SlurmCaller;
@@ -167,6 +168,7 @@ public final class Scancel implements SlurmProgram {
     boolean byElement = options.has("state") || options.has("nodelist");
     Predicate<SlurmJob> withItsJob =
         job -> !byElement && job.isFromSlurm() && (ids.isEmpty() || whole.contains(job.job()));
+    boolean onlyWaiting = !statesIn(options).contains(SlurmState.RUNNING);
     Set<Long> seen = new HashSet<>();
     List<SlurmJob> found = find(options, ids, pool.folding(!byElement));
     if (found.stream().anyMatch(job -> job.indexes().size() > 1 && !withItsJob.test(job))) {
@@ -183,10 +185,15 @@ public final class Scancel implements SlurmProgram {
         job -> {
           if (withItsJob.test(job)) {
             cancelJob(job.lane(), job.poolName());
-          } else {
+          } else if (!onlyWaiting || stillWaits(job)) {
             var _ = caller.client().cancel(job.task());
           }
         });
+  }
+
+  /** Another scancel may have released the job since it was listed. */
+  private boolean stillWaits(SlurmJob job) {
+    return caller.client().task(job.task()).state() == Task.State.WAITING;
   }
 
   /** Unlike squeue's, these filters take no lists, and a repeated one replaces the earlier. */

@@ -143,7 +143,8 @@ record JobSize(
   private static void checkDistribution(SlurmOptions options, int machines, int tasks) {
     String asked = options.value("distribution").orElse("").replaceFirst("[:,].*", "");
     boolean isAlike =
-        asked.matches("(?i)|\\*|block") || (asked.equalsIgnoreCase("cyclic") && tasks == machines);
+        asked.matches("(?i)|\\*|block|pack|nopack")
+            || (asked.equalsIgnoreCase("cyclic") && tasks == machines);
     if (machines > 1 && !isAlike) {
       throw SlurmError.unsupported(
           options.lastOf("distribution").orElseThrow().source() + "=" + asked,
@@ -160,7 +161,11 @@ record JobSize(
     for (Peers.Peer peer : peers) {
       common.replaceAll((kind, count) -> Math.min(count, peer.devices().getOrDefault(kind, 0)));
     }
+    boolean wantsNone = options.value("gres").orElse("").equalsIgnoreCase("none");
     common.values().removeIf(count -> count == 0);
+    if (wantsNone) {
+      common.keySet().retainAll(devices.keySet());
+    }
     return peers.stream()
         .map(peer -> memoryMb(options, peer.slots(), common.getOrDefault(GPU, 0)))
         .distinct()

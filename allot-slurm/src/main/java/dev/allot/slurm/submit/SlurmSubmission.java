@@ -175,7 +175,8 @@ final class SlurmSubmission {
             .filter(peer -> nodes.allows(peer) && size.fits(peer))
             .toList();
     size = size.withAllOf(peers, options);
-    if (peers.stream().anyMatch(peer -> !size.takesAllDevicesOf(peer))) {
+    if (!options.value("gres").orElse("").equalsIgnoreCase("none")
+        && peers.stream().anyMatch(peer -> !size.takesAllDevicesOf(peer))) {
       warn.accept("--exclusive gives only the devices that all its machines have; ask with --gres");
     }
     return NodeChoice.of(options, size, caller.client());
