@@ -171,11 +171,15 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   private final class Copier implements OutputCopies.Writer {
     @Override
     public boolean serves() {
-      return source != null && reachable();
+      return source != null && (reachable() || !mayHaveStore());
     }
 
     @Override
     public OutputCopies.Try write(EndedStream stream) {
+      if (!mayHaveStore()) {
+        // It was owed before the first view, and would hold every exit.
+        return OutputCopies.Try.GONE;
+      }
       try {
         var _ =
             call(

@@ -1,12 +1,18 @@
 package dev.allot.filestore;
 
+import static dev.allot.api.Output.Stream.STDOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import dev.allot.exec.config.EndedStream;
+import dev.allot.view.View;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class WorkerFilesTest extends StoreCase {
@@ -28,6 +34,32 @@ class WorkerFilesTest extends StoreCase {
       assertThat(stored).isNotDone();
       assertThat(waits.get()).isTrue();
       assertThat(files.mayVanish()).isTrue();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void outputThatEndedBeforeTheFirstViewHoldsNoExitInAPoolWithoutAStore(@TempDir Path folder)
+      throws Exception {
+    hasTakenStore = false;
+    var view = new AtomicReference<View>();
+    PoolFacts joining =
+        Reflection.newProxy(
+            PoolFacts.class,
+            (_, method, arguments) ->
+                method.getName().equals("view") ? view.get() : method.invoke(pool, arguments));
+
+    try (var files = new WorkerFiles(null, folder.resolve("cache"), null, joining, log)) {
+      files.takeOutputFrom((_, _, _) -> null);
+      files.keepOutput(
+          List.of(new EndedStream(1, "a", "1", 0, 1, STDOUT, "1", 4, digest("text"), false)));
+      assertThat(files.owesOutput()).isTrue();
+
+      view.set(Reflection.newProxy(View.class, (_, _, _) -> null));
+
+      while (files.owesOutput()) {
+        Thread.sleep(20);
+      }
     }
   }
 }
