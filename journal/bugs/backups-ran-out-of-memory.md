@@ -20,4 +20,4 @@ An archive's index grows with its entries in both languages' libraries, so one f
 
 The restored store had all the pieces. These runs came before shards were read side by side. Neither Python's client nor a single file was run at a large size.
 
-**Tests.** `SortedSpoolTest`, and the tester's two scripts. No test in CI is large enough to fail for memory.
+**Tests.** `SortedSpoolTest`, and the tester's two scripts. `SmallHeapTest.aBackupOfMoreKeysThanTheHeapHoldsIsSavedAndChecked` saves and checks 300,000 keys in a heap of 48 MB. Its backup ran out of memory when the spool kept all in the heap. No test in CI bounds the memory of a restore's puts, or of the Python client.

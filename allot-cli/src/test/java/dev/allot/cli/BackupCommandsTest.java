@@ -1,13 +1,19 @@
 package dev.allot.cli;
 
+import static dev.allot.cli.StandInPeer.ABSENT;
+import static dev.allot.cli.StandInPeer.SOUND;
+import static dev.allot.cli.StandInPeer.outputs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.BackupPage;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +21,18 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class BackupCommandsTest {
   @TempDir Path folder;
+  @AutoClose private final StandInPeer peer = new StandInPeer();
+
+  @Test
+  void outputThatCannotBeHadIsAGapUnlessItsResultHasExpired() {
+    peer.answer("/v1/backup/p/shards/0", _ -> new BackupPage(SOUND, null, outputs(0, 2)));
+    peer.answer("/v1/backup/objects", _ -> ABSENT);
+    peer.answer("/v1/tasks/0-1-1", _ -> Map.of("id", "0-1-1"));
+    var shell = new Shell(folder).with("ALLOT_URL", peer.url()).with("ALLOT_TOKEN", "token");
+
+    assertThat(shell.fails("backup", folder.resolve("pool.backup").toString()))
+        .contains("lacks 1 of its objects", "/output/0-1-1.");
+  }
 
   @Test
   void aBackupThatIsStoppedLeavesNoFile() throws IOException, InterruptedException {
@@ -42,7 +60,7 @@ class BackupCommandsTest {
     assertThat(process.waitFor()).isOne();
   }
 
-  private static ProcessBuilder allot(String... arguments) {
+  static ProcessBuilder allot(String... arguments) {
     var command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -11,13 +11,16 @@ import dev.allot.files.Parallel;
 import dev.allot.spec.FileSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,6 +31,9 @@ import java.util.stream.Stream;
  */
 public final class Uploads {
   private record Sent(String lane, String path) {}
+
+  /** The heap holds the longest list of files only once, so such paths are stored in turn. */
+  private static final int NAMES_OF_A_LARGE_PATH = 5_000;
 
   private static final Pattern LAYOUT =
       Pattern.compile("oci:(?![0-9a-f]{64}(?::|$))([^:\\x00]+)(.*)");
@@ -82,12 +88,35 @@ public final class Uploads {
       }
     }
     try (var bar = new TransferBar(err, "sent")) {
+      Queue<Sent> large = new ConcurrentLinkedQueue<>();
       Parallel.forEach(
           paths,
           sent -> {
-            var stored = client.files(sent.lane()).store(List.of(Path.of(sent.path())), bar.part());
-            digests.put(sent, FileSpec.nameOf(stored.set(), stored.content()));
+            Path path = Path.of(sent.path());
+            if (!Files.isDirectory(path) || isSmall(path)) {
+              store(sent, bar);
+            } else {
+              large.add(sent);
+            }
           });
+      for (Sent sent : large) {
+        store(sent, bar);
+      }
+    }
+  }
+
+  private void store(Sent sent, TransferBar bar) throws IOException {
+    var stored = client.files(sent.lane()).store(List.of(Path.of(sent.path())), bar.part());
+    digests.put(sent, FileSpec.nameOf(stored.set(), stored.content()));
+  }
+
+  private static boolean isSmall(Path folder) {
+    // The folder itself may be a link.
+    try (Stream<Path> names = Files.walk(folder.resolve("."))) {
+      return names.limit(NAMES_OF_A_LARGE_PATH).count() < NAMES_OF_A_LARGE_PATH;
+    } catch (IOException | UncheckedIOException _) {
+      // The packer says what is wrong with it.
+      return false;
     }
   }
 
