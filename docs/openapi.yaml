@@ -1308,6 +1308,13 @@ paths:
       summary: Lets the shards serve, if each has all its pages.
       parameters:
         - {name: backup, in: path, required: true, schema: {type: string}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                leaves_store: {type: boolean, description: A file store that is being filled stays away. Otherwise it now serves.}
       responses:
         "200":
           description: The backup's id.

@@ -48,8 +48,8 @@ def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None
     with _draft(path) as (file, keep_as):
         manifest = _write(transport, file, folder, files, skip_lost)
         gap = manifest.get("gap")
-        if gap and gap["lost"] and not skip_lost and path.exists():
-            # The backup that it would replace may have the last copy of what the store has lost.
+        if gap and not skip_lost and path.exists():
+            # The backup that it would replace may have the last copy of what this one lacks.
             path = path.with_name(f"{path.name}.incomplete")
         keep_as(path)
     _sync(path.parent)
@@ -282,7 +282,9 @@ def restore(transport: Transport, path: Path, shards: Sequence[int] | None, file
                     refusals.append(e.message)
         any_filled = len(refusals) < len(shards)
         if any_filled:
-            transport.call("POST", f"{target}/finish", {}, harmless_if_late=True)
+            transport.call(
+                "POST", f"{target}/finish", {"leaves_store": True}, harmless_if_late=True
+            )
         if refusals:
             rest = ". The other shards were filled" if any_filled else ""
             raise AllotError("conflict", ". ".join(refusals) + rest)

@@ -106,7 +106,7 @@ class Saver:
             """PRAGMA journal_mode = OFF;
             CREATE TABLE due (round, key, need, PRIMARY KEY (round, key)) WITHOUT ROWID;
             CREATE TABLE saved (key PRIMARY KEY, digest) WITHOUT ROWID;
-            CREATE TABLE lacking (key PRIMARY KEY, need) WITHOUT ROWID;"""
+            CREATE TABLE lacking (key PRIMARY KEY) WITHOUT ROWID;"""
         )
 
     def close(self) -> None:
@@ -135,11 +135,10 @@ class Saver:
 
     def gap(self, allowed: bool) -> Json | None:
         """What it lacks, for the manifest."""
-        count, need = self._keys.execute("SELECT count(*), min(need) FROM lacking").fetchone()
+        [count] = self._keys.execute("SELECT count(*) FROM lacking").fetchone()
         first = self._keys.execute("SELECT key FROM lacking ORDER BY key LIMIT ?", (_MOST_NAMED,))
         keys = [key for (key,) in first]
-        gap = {"objects": count, "keys": keys, "lost": need == 0, "allowed": allowed}
-        return gap if count else None
+        return {"objects": count, "keys": keys, "allowed": allowed} if count else None
 
     def _add(self, keys: Iterable[str], need: int, present: int) -> None:
         """Pins come first, then sets and their stand-ins, and then all that names nothing."""
@@ -178,9 +177,15 @@ class Saver:
         stand_in = due._replace(key=f"{lane}/stand-ins/{due.key[-64:]}")
         if 0 < due.round < _LAST_ROUND - 1 and (other := self._fetch(stand_in)):
             self._add([_key(lane, "sets", other.decode())], due.need, due.round)
-        elif _NEEDS[due.need] != "optional":
+        elif _NEEDS[due.need] != "optional" and not self._has_expired(due.key):
             with self._lock:
-                self._keys.execute("REPLACE INTO lacking VALUES (?, ?)", (due.key, due.need))
+                self._keys.execute("REPLACE INTO lacking VALUES (?)", (due.key,))
+
+    def _has_expired(self, key: str) -> bool:
+        """No lease keeps the output on a peer, which goes with its result."""
+        if output := re.search("/output/([^.]+)", key):
+            return self._unless_absent("GET", f"/v1/tasks/{output[1]}", None) is None
+        return False
 
     def _turn(self, due: _Due) -> AbstractContextManager[object]:
         """A list of files may take far more memory than any other object."""

@@ -1,6 +1,8 @@
 """Backups hold their files and output, on real peers whose disks and store are then destroyed."""
 
 import contextlib
+import http.client
+import http.server
 import json
 import os
 import random
@@ -8,6 +10,7 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 import unittest
 import zipfile
@@ -32,6 +35,17 @@ def free_addresses(count: int) -> list[str]:
         if len(found) == count:
             break
     return found
+
+
+def connect(url: str) -> http.client.HTTPConnection:
+    """Waits until the peer listens."""
+    connection = http.client.HTTPConnection(url.removeprefix("http://"))
+    for _ in range(600):
+        with contextlib.suppress(ConnectionRefusedError):
+            connection.connect()
+            break
+        time.sleep(0.1)
+    return connection
 
 
 class BackupFilesTest(unittest.TestCase):
@@ -181,6 +195,50 @@ class BackupFilesTest(unittest.TestCase):
             assert task.id
             self.assertEqual(self.allot("logs", "--follow", task.id), text.decode())
 
+    def test_a_restore_by_a_program_for_the_last_release_opens_the_store(self) -> None:
+        pool = self.found()
+        kept = self.collect(pool, "kept")
+        pool.backup(self.folder / "pool.backup")
+        self.destroy()
+        self.start()
+        urls = self.environment["ALLOT_URL"]
+
+        class AsBefore(http.server.BaseHTTPRequestHandler):
+            """Leaves out what a client of 0.9.0 does not say."""
+
+            def relay(self) -> None:
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                body = b"{}" if self.path.endswith("/finish") else body
+                del self.headers["Content-Length"]
+                status, answer = 200, b"{}"
+                if not self.path.endswith("/filled"):
+                    with contextlib.closing(connect(urls.split(",")[0])) as peer:
+                        peer.request(self.command, self.path, body, dict(self.headers))
+                        reply = peer.getresponse()
+                        status, answer = reply.status, reply.read()
+                self.send_response(status)
+                self.send_header("Content-Type", "application/json")
+                self.send_header("Content-Length", str(len(answer)))
+                self.send_header("Connection", "close")
+                self.end_headers()
+                self.wfile.write(answer)
+
+            do_GET = do_POST = do_PUT = do_DELETE = relay
+
+            def log_message(self, *_: Any) -> None:
+                pass
+
+        connect(urls.split(",")[0]).close()
+        proxy = http.server.ThreadingHTTPServer(("127.0.0.1", 0), AsBefore)
+        self.addCleanup(proxy.server_close)
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        self.addCleanup(proxy.shutdown)
+        url = f"http://127.0.0.1:{proxy.server_port}"
+
+        self.allot("restore", "pool.backup", "--key", "key", "--url", url)
+
+        self.assertEqual(self.client().files("a").read(kept, "out"), b"kept\n")
+
     def test_output_that_only_a_peer_has_is_saved(self) -> None:
         printer = self.found(store=False).run(TaskRequest("a", ["seq", "300000"])).id
         flaky = ["sh", "-c", "echo try $ALLOT_ATTEMPT; [ $ALLOT_ATTEMPT = 2 ]"]
@@ -191,6 +249,30 @@ class BackupFilesTest(unittest.TestCase):
 
         self.assertEqual(self.allot("logs", printer), PRINTED)
         self.assertEqual(self.allot("logs", retried, "--attempt", "1"), "try 1\n")
+
+    def test_a_store_that_takes_no_writes_gives_its_earlier_attempts(self) -> None:
+        flaky = ["sh", "-c", "[ $ALLOT_ATTEMPT = 2 ] || { seq 300000; exit 1; }"]
+        pool = self.found()
+        retried = pool.run(TaskRequest("a", flaky, retries=1)).id
+        self.assertEqual(self.allot("logs", retried, "--attempt", "1"), PRINTED)
+        deadline = time.monotonic() + 60
+        while not (pointers := list(self.store.glob("lanes/*/output/*_1.stdout*"))):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+        # No file can take the place of a folder.
+        (self.store / "probe").unlink(missing_ok=True)
+        (self.store / "probe/folder").mkdir(parents=True)
+        digest = _backup_files.digest_of(b"text")
+        (pointers[0].parents[1] / "pieces" / digest[:2] / digest / "folder").mkdir(parents=True)
+        for url in self.environment["ALLOT_URL"].split(","):
+            alone = Client(url, self.environment["ALLOT_TOKEN"], patience_s=1)
+            with self.assertRaisesRegex(AllotError, "file store"):
+                alone.files("a").send_as({"input": b"text"})
+        self.allot("backup", "pool.backup")
+
+        self.restore("pool.backup")
+
+        self.assertEqual(self.allot("logs", retried, "--attempt", "1"), PRINTED)
 
     def test_a_folder_gains_only_what_is_new_and_a_missing_object_is_named(self) -> None:
         pool = self.found()
@@ -228,6 +310,42 @@ class BackupFilesTest(unittest.TestCase):
         self.allot("restore", "--check", str(min(nightly.glob("*.backup"))))
         self.allot("backup", "nightly")
         self.allot("restore", "--check", "nightly")
+
+    def test_the_last_copy_of_a_failed_tasks_input_is_not_replaced(self) -> None:
+        pool = self.found()
+        sent = pool.files("a").send_as({"input": b"sent\n"})
+        pool.run(TaskRequest("a", ["false"], send=[sent]))
+        whole = self.folder / "pool.backup"
+        pool.backup(whole)
+        before = whole.read_bytes()
+        [piece] = self.store.glob("lanes/*/pieces/*/*")
+        piece.unlink()
+
+        self.assertIn("pool.backup.incomplete", self.allot("backup", "pool.backup", code=1))
+        with self.assertRaisesRegex(AllotError, "pool.backup.incomplete"):
+            pool.backup(whole)
+
+        self.assertEqual(whole.read_bytes(), before)
+
+    def test_output_that_expires_during_a_backup_is_no_gap(self) -> None:
+        pool = self.found(store=False)
+        printer = pool.run(TaskRequest("a", ["seq", "10000"])).id
+        copy_all = _backup_files.Saver.copy_all
+
+        def once_expired(saver: _backup_files.Saver) -> None:
+            (self.folder / "lanes.yaml").write_text("{retention: 10s, lanes: {a: {weight: 1}}}")
+            self.allot("lanes", "apply", "lanes.yaml")
+            with self.assertRaises(AllotError) as expired:
+                for _ in range(1_200):
+                    pool.task(printer)
+                    time.sleep(0.1)
+            self.assertEqual(expired.exception.code, "not_found")
+            copy_all(saver)
+
+        with mock.patch.object(_backup_files.Saver, "copy_all", once_expired):
+            pool.backup(self.folder / "pool.backup")
+
+        self.allot("restore", "--check", "pool.backup")
 
     def test_a_program_that_counts_on_the_pool_to_keep_its_files_is_refused(self) -> None:
         pool = self.found()

@@ -75,10 +75,9 @@ public final class BackupFile implements Closeable {
    * The objects that its rows name, and that neither the file store nor a peer gave.
    *
    * @param keys the first few
-   * @param lost whether the pool had said of any that it was stored
    * @param allowed whether the operator had said to go on without them
    */
-  public record Gap(long objects, List<String> keys, boolean lost, boolean allowed) {}
+  public record Gap(long objects, List<String> keys, boolean allowed) {}
 
   record Listed(String key, String digest) {}
 

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class ObjectSaver implements Closeable {
   static final Duration HOLD = Duration.ofMinutes(2);
 
   private static final List<Need> NEEDS = List.of(Need.REQUIRED, Need.WANTED, Need.OPTIONAL);
+  private static final Pattern OUTPUT = Pattern.compile("/output/([^.]+)");
   private static final int MOST_NAMED = 20;
   private static final int KEYS_PER_CALL = 100;
   private static final int KEYS_AT_ONCE = 48 * KEYS_PER_CALL;
@@ -71,7 +74,6 @@ final class ObjectSaver implements Closeable {
   private final Semaphore longLists = new Semaphore(LONG_LISTS_AT_ONCE);
   private final List<String> firstLacking = new ArrayList<>();
   private long lacking;
-  private boolean anyLost;
   private volatile boolean readsMany = true;
 
   ObjectSaver(Failover failover, Sink sink, Path scratch) throws IOException {
@@ -113,7 +115,7 @@ final class ObjectSaver implements Closeable {
   synchronized BackupFile.@Nullable Gap gap(boolean allowed) {
     return lacking == 0
         ? null
-        : new BackupFile.Gap(lacking, firstLacking.stream().sorted().toList(), anyLost, allowed);
+        : new BackupFile.Gap(lacking, firstLacking.stream().sorted().toList(), allowed);
   }
 
   /** False if none was due. */
@@ -179,15 +181,20 @@ final class ObjectSaver implements Closeable {
             : null;
     if (standIn != null) {
       add(new BackupObject(keyOf(key, "sets", new String(standIn, UTF_8)), object.need()));
-    } else if (object.need() != Need.OPTIONAL) {
-      lack(object);
+    } else if (object.need() != Need.OPTIONAL && !hasExpired(key)) {
+      lack(key);
     }
   }
 
-  private synchronized void lack(BackupObject object) {
-    anyLost |= object.need() == Need.REQUIRED;
+  /** No lease keeps the output on a peer, which goes with its result. */
+  private boolean hasExpired(String key) {
+    Matcher output = OUTPUT.matcher(key);
+    return output.find() && unlessAbsent(Call.get("/v1/tasks/" + output.group(1))) == null;
+  }
+
+  private synchronized void lack(String key) {
     if (lacking++ < MOST_NAMED) {
-      firstLacking.add(object.key());
+      firstLacking.add(key);
     }
   }
 

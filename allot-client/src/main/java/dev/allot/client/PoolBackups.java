@@ -125,10 +125,9 @@ public final class PoolBackups {
     return new Saved(saved.head(), file, saved.objects(), saved.gap());
   }
 
-  /** The backup that it would replace may have the last copy of what the store has lost. */
+  /** The backup that it would replace may have the last copy of what this one lacks. */
   private Path placeOf(Saved saved, Path target) {
-    BackupFile.Gap gap = saved.gap();
-    return gap != null && gap.lost() && !skipsLost && Files.exists(target)
+    return saved.gap() != null && !skipsLost && Files.exists(target)
         ? target.resolveSibling(target.getFileName() + ".incomplete")
         : target;
   }
@@ -355,7 +354,7 @@ public final class PoolBackups {
     }
     boolean anyFilled = refusals.size() < shards.stream().distinct().count();
     if (anyFilled) {
-      failover.send(Call.idempotentPost(restore + "/finish", Map.of()));
+      failover.send(Call.idempotentPost(restore + "/finish", Map.of("leaves_store", true)));
     }
     if (!refusals.isEmpty()) {
       throw new ApiException(
@@ -372,7 +371,7 @@ public final class PoolBackups {
     return reply.path("pages").asInt();
   }
 
-  static <T> T await(Future<T> work) throws IOException {
+  private static <T> T await(Future<T> work) throws IOException {
     try {
       return work.get();
     } catch (ExecutionException e) {

@@ -5,8 +5,8 @@ import dev.allot.api.ApiException;
 import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupObject;
 import dev.allot.api.BackupPage;
+import dev.allot.files.Parallel;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -14,10 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
@@ -30,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardSaver {
   private static final int TRIES_PER_SHARD = 10;
-  private static final int SHARDS_AT_ONCE = 8;
 
   private final Failover failover;
   private final String pool;
@@ -54,27 +50,11 @@ final class ShardSaver {
 
   /** Saves all but shard 0, and returns their parts in order. */
   List<BackupFile.Part> saveOthers(int shards) throws IOException {
-    List<BackupFile.Part> parts = new ArrayList<>();
-    try (ExecutorService readers = Executors.newFixedThreadPool(SHARDS_AT_ONCE)) {
-      try {
-        var ended = new ExecutorCompletionService<BackupFile.Part>(readers);
-        List<Future<BackupFile.Part>> reads =
-            IntStream.range(1, shards)
-                .mapToObj(shard -> ended.submit(() -> save(shard, () -> true)))
-                .toList();
-        for (int i = 0; i < reads.size(); i++) {
-          // The first failure ends them all.
-          var _ = PoolBackups.await(ended.take());
-        }
-        reads.forEach(read -> parts.add(read.resultNow()));
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      } finally {
-        readers.shutdownNow();
-      }
-    }
-    return parts;
+    var parts = new ConcurrentSkipListMap<Integer, BackupFile.Part>();
+    Parallel.forEach(
+        IntStream.range(1, shards).boxed().toList(),
+        shard -> parts.put(shard, save(shard, () -> true)));
+    return new ArrayList<>(parts.values());
   }
 
   /** It begins again if the snapshot is lost, or is not fit to keep once it has been read. */

@@ -74,7 +74,7 @@ public final class BackupStore {
     return null;
   }
 
-  private byte @Nullable [] readable(String place) throws IOException {
+  byte @Nullable [] readable(String place) throws IOException {
     try {
       return CheckedRead.apartFromOutage(store, place);
     } catch (CheckedRead.Unreadable _) {
@@ -82,13 +82,17 @@ public final class BackupStore {
     }
   }
 
-  /** Whether it has that object in at most so many bytes. */
-  public boolean hasWithin(String key, int mostBytes) throws IOException {
-    for (String place : placesOf(key)) {
-      Long size = store.size(place);
-      if (size != null) {
-        return size <= mostBytes;
+  /** Whether it is known to have that object in at most so many bytes. */
+  public boolean hasWithin(String key, int mostBytes) {
+    try {
+      for (String place : placesOf(key)) {
+        Long size = store.size(place);
+        if (size != null) {
+          return size <= mostBytes;
+        }
       }
+    } catch (IOException | RuntimeException _) {
+      // It is then read alone, which tells a bad object from an outage.
     }
     return false;
   }
@@ -137,20 +141,23 @@ public final class BackupStore {
 
   /** Only now may peers take an object that the store lacks for lost. */
   public void filled(String original) throws IOException {
-    String owner = requireOwn(original);
-    if (owner.startsWith(ObjectStore.FILLING)) {
-      store.put(ObjectStore.MARK, owner.substring(ObjectStore.FILLING.length()).getBytes(UTF_8));
+    requireOwn(original);
+    endFilling();
+  }
+
+  /** Does nothing unless a restore is filling the store for this pool. */
+  public void endFilling() throws IOException {
+    String self = pool.id();
+    if (self != null && (ObjectStore.FILLING + self).equals(owner())) {
+      store.put(ObjectStore.MARK, self.getBytes(UTF_8));
     }
   }
 
-  /**
-   * Returns the mark. The store of the pool that the backup is of will do, as the operator is to
-   * hand it over.
-   */
-  private String requireOwn(String original) throws IOException {
+  /** The store of the pool that the backup is of will do, as the operator is to hand it over. */
+  private void requireOwn(String original) throws IOException {
     String owner = owner();
     if (original.equals(owner)) {
-      return original;
+      return;
     }
     String self = pool.id();
     if (self == null) {
@@ -159,12 +166,9 @@ public final class BackupStore {
     String filling = ObjectStore.FILLING + self;
     if (owner == null) {
       store.put(ObjectStore.MARK, filling.getBytes(UTF_8));
-      return filling;
-    }
-    if (!owner.equals(self) && !owner.equals(filling)) {
+    } else if (!owner.equals(self) && !owner.equals(filling)) {
       throw new ApiException(ApiError.Code.CONFLICT, "the file store " + ofOther(owner, self));
     }
-    return owner;
   }
 
   /** What is to be done with a store that has another pool's mark. */

@@ -78,6 +78,10 @@ public final class StoredOutput implements OutputCopies.Writer {
     }
   }
 
+  private interface Getter {
+    byte @Nullable [] get(String key) throws IOException;
+  }
+
   private final WatchedStore store;
   private final Quotas quotas;
   private final PoolFacts pool;
@@ -213,13 +217,23 @@ public final class StoredOutput implements OutputCopies.Writer {
 
   /** What the store has from the query's offset on, or null. */
   public @Nullable Output read(Task task, OutputQuery query) throws IOException {
+    return read(store::get, task, query);
+  }
+
+  /** The same for a backup, which reads a store that takes no writes too. */
+  public @Nullable Output readThrough(BackupStore backups, Task task, OutputQuery query)
+      throws IOException {
+    return read(backups::readable, task, query);
+  }
+
+  private @Nullable Output read(Getter getter, Task task, OutputQuery query) throws IOException {
     int attempt = requireNonNullElse(query.attempt(), task.attempts());
     if (attempt < 1 || attempt > task.attempts()) {
       return null;
     }
     String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
     for (long lane : pool.lanesSentTo(task.lane())) {
-      for (Runner.Output piece : piecesOf(lane, task, attempt, query.stream())) {
+      for (Runner.Output piece : piecesOf(getter, lane, task, attempt, query.stream())) {
         int from = Math.clamp(query.offset() - piece.offset(), 0, piece.bytes().length);
         if (from < piece.bytes().length || piece.ended()) {
           byte[] rest = Arrays.copyOfRange(piece.bytes(), from, piece.bytes().length);
@@ -230,18 +244,18 @@ public final class StoredOutput implements OutputCopies.Writer {
     return null;
   }
 
-  private List<Runner.Output> piecesOf(long lane, Task task, int attempt, Output.Stream stream)
-      throws IOException {
+  private List<Runner.Output> piecesOf(
+      Getter getter, long lane, Task task, int attempt, Output.Stream stream) throws IOException {
     Result result = attempt == task.attempts() ? task.result() : null;
     LongOutput named = result == null ? null : result.longOutput(stream);
-    List<Runner.Output> pieces = named == null ? List.of() : piecesOf(lane, task, named);
+    List<Runner.Output> pieces = named == null ? List.of() : piecesOf(getter, lane, task, named);
     if (!pieces.isEmpty()) {
       return pieces;
     }
     for (String key : keysOf(lane, task, nameOf(attempt, stream))) {
-      Copy copy = copyAt(key, StoredOutput::ofAttempt);
+      Copy copy = copyAt(getter, key, StoredOutput::ofAttempt);
       if (copy != null && copy.isOf(task, attempt, stream, pool.era())) {
-        pieces = copy.whole() == null ? copy.pieces() : piecesOf(lane, task, copy.whole());
+        pieces = copy.whole() == null ? copy.pieces() : piecesOf(getter, lane, task, copy.whole());
         if (named == null
             || named.digest() == null
             || named.digest().equals(FileSets.digest(joined(pieces)))) {
@@ -253,10 +267,11 @@ public final class StoredOutput implements OutputCopies.Writer {
     return List.of();
   }
 
-  private List<Runner.Output> piecesOf(long lane, Task task, LongOutput whole) throws IOException {
+  private List<Runner.Output> piecesOf(Getter getter, long lane, Task task, LongOutput whole)
+      throws IOException {
     String digest = whole.digest();
     for (String key : digest == null ? List.<String>of() : keysOf(lane, task, digest)) {
-      Copy copy = copyAt(key, stored -> ofDigest(whole, stored));
+      Copy copy = copyAt(getter, key, stored -> ofDigest(whole, stored));
       if (copy != null && endOf(copy.pieces().getLast()) == whole.bytes()) {
         return copy.pieces();
       }
@@ -265,10 +280,10 @@ public final class StoredOutput implements OutputCopies.Writer {
     return List.of();
   }
 
-  private @Nullable Copy copyAt(String key, Function<byte[], @Nullable Copy> check)
+  private @Nullable Copy copyAt(Getter getter, String key, Function<byte[], @Nullable Copy> check)
       throws IOException {
     Copy copy = lately.getIfPresent(key);
-    byte[] stored = copy == null ? store.get(key) : null;
+    byte[] stored = copy == null ? getter.get(key) : null;
     if (stored != null && (copy = check.apply(stored)) != null) {
       lately.put(key, copy);
     }

@@ -252,9 +252,10 @@ final class WatchedStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    boolean ofFiles = key.contains("/pieces/") || key.contains("/sets/");
+    boolean ofTasks =
+        key.contains("/pieces/") || key.contains("/sets/") || key.contains("/output/");
     return call(() ->
-            Optional.ofNullable(ofFiles ? CheckedRead.apartFromOutage(store, key) : store.get(key)))
+            Optional.ofNullable(ofTasks ? CheckedRead.apartFromOutage(store, key) : store.get(key)))
         .orElse(null);
   }
 

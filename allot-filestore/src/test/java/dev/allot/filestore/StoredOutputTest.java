@@ -3,6 +3,7 @@ package dev.allot.filestore;
 import static dev.allot.api.Output.Stream.STDOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -179,6 +180,40 @@ class StoredOutputTest extends StoreCase {
     Task adopted = task("1-1-1", "running", "'attempts': 2, 'peers': ['heir', 'heir']");
 
     assertThat(stored(adopted)).isEqualTo(LONG);
+  }
+
+  @Test
+  void aBackupReadsAnEarlierAttemptFromAFullStore() throws IOException {
+    peer(WORKER).keep(print("1", LONG, true));
+    refuseWrites(1);
+    assertThatThrownBy(() -> store.put("more", new byte[1])).isInstanceOf(IOException.class);
+    assertThat(store.trouble()).isNotNull();
+
+    Output piece =
+        output(STABLE)
+            .readThrough(
+                new BackupStore(store.unwatched(), pool),
+                task("1", "running", "'attempts': 2"),
+                OutputQuery.of(1, STDOUT, 0));
+
+    assertThat(piece.bytes()).asString(UTF_8).isEqualTo(LONG);
+  }
+
+  @Test
+  void oneUnreadableOutputNeitherShutsTheStoreNorEndsABackup() throws IOException {
+    peer(WORKER).keep(print("1", LONG));
+    String key = store.list(KEYS.outputs()).getFirst().key();
+    inject(
+        (_, asked, real) -> {
+          if (asked.equals(key)) {
+            throw new IOException("Input/output error");
+          }
+          return real.call();
+        });
+
+    assertThatThrownBy(() -> stored("1", LONG)).hasMessageContaining("Input/output error");
+    assertThat(store.trouble()).isNull();
+    assertThat(new BackupStore(store.unwatched(), pool).hasWithin(key, 1 << 20)).isFalse();
   }
 
   @Test

@@ -232,6 +232,21 @@ final class BackupFileRoutes {
         });
   }
 
+  /** For a restore by a program for 0.9.0, which has put its objects and does not say so. */
+  CompletableFuture<ApiResponse> endFilling(ApiRequest request, ApiResponse done) {
+    return inTurn(
+            request,
+            () -> {
+              if (store != null) {
+                store.endFilling();
+              }
+              return done;
+            })
+        // A restore without files needs no store.
+        .exceptionally(_ -> done)
+        .completeOnTimeout(done, LEASE_PATIENCE_SECONDS, TimeUnit.SECONDS);
+  }
+
   private CompletableFuture<ApiResponse> small(ApiRequest request) {
     List<String> keys = ApiRequest.required(request.json(Wanted.class).keys(), "keys");
     if (keys.isEmpty() || keys.size() > MOST_KEYS) {
@@ -284,11 +299,10 @@ final class BackupFileRoutes {
     BackupStore own = store != null ? store : storeOf(latestView(request).join());
     byte[] stored = own == null ? null : own.get(key);
     Matcher name = OUTPUT.matcher(key);
-    if (!name.find()
-        || (stored != null && (name.group(5) != null || !requireNonNull(files).reachable()))) {
+    if (!name.find() || (stored != null && name.group(5) != null)) {
       return stored;
     }
-    Task task = orNull(request.pool().call((api, reply) -> api.task(name.group(1), 0, reply)));
+    Task task = Iterables.getFirst(tasksOf(request, Set.of(name.group(1))), null);
     if (task == null || !Long.toString(task.acceptedAtMs()).equals(name.group(2))) {
       return stored;
     }
@@ -321,7 +335,7 @@ final class BackupFileRoutes {
       var query = OutputQuery.of(attempt, stream, pieces.isEmpty() ? 0 : pieces.getLast().end());
       Output piece =
           fromStore
-              ? requireNonNull(files).output().read(task, query)
+              ? requireNonNull(files).output().readThrough(requireNonNull(store), task, query)
               : orNull(request.pool().call((api, reply) -> api.output(task.id(), query, reply)));
       if (piece == null && fromStore) {
         return read(request, task, attempt, stream, false);

@@ -34,6 +34,8 @@ final class BackupRoutes {
 
   private record Page(String rows) {}
 
+  private record Finish(@Nullable Boolean leavesStore) {}
+
   private record Named(String backup) {}
 
   private record Loaded(int pages, @Nullable Set<String> missingKeys) {}
@@ -55,7 +57,7 @@ final class BackupRoutes {
         Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill).withQuery("taken_at_ms"),
         Route.post(
             "/v1/restore/{backup}/shards/{shard}", Access.ADMIN, in -> load(in, sealer, threads)),
-        Route.post("/v1/restore/{backup}/finish", Access.ADMIN, BackupRoutes::finish));
+        Route.post("/v1/restore/{backup}/finish", Access.ADMIN, in -> finish(in, files)));
   }
 
   private static CompletableFuture<ApiResponse> page(ApiRequest request, BackupFileRoutes files) {
@@ -124,12 +126,18 @@ final class BackupRoutes {
             threads);
   }
 
-  private static CompletableFuture<ApiResponse> finish(ApiRequest request) {
+  private static CompletableFuture<ApiResponse> finish(ApiRequest request, BackupFileRoutes files) {
     String backup = request.path("backup");
+    boolean leavesStore =
+        request.body().length > 0 && Boolean.TRUE.equals(request.json(Finish.class).leavesStore());
     return request
         .pool()
         .<Boolean>change((api, reply) -> api.backups().finish(backup, reply))
-        .thenApply(_ -> named(backup));
+        .thenCompose(
+            _ ->
+                leavesStore
+                    ? CompletableFuture.completedFuture(named(backup))
+                    : files.endFilling(request, named(backup)));
   }
 
   private static ApiResponse named(String backup) {

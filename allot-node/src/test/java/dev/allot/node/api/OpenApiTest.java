@@ -63,6 +63,7 @@ class OpenApiTest {
           Map.entry("smallBackupObjects", "{\"keys\": [\"lanes/1/output/1-1-1.1_1.stdout\"]}"),
           Map.entry("putSmallBackupObjects", "{\"pool\": \"1\", \"objects\": {}}"),
           Map.entry("restore", "{\"state\": \"AA==\"}"),
+          Map.entry("finishRestore", "{\"leaves_store\": false}"),
           Map.entry("refill", "{\"state\": \"AA==\", \"shards\": [1]}"),
           Map.entry(
               "restorePage",
