@@ -8,7 +8,7 @@ A backup wrote 1 MB a second in a pool with 26 million results, and took 288 s f
 
 | Change | Measured |
 | --- | --- |
-| The Java client reads eight shards side by side, each into a file without a name, and then copies each into the archive. | 200,000 tasks, half of them cancelled, took 3.2 s, against 4.2 s with the client of 0.9.0. That is one run each, on the same peers. |
+| The Java client reads eight shards side by side, each into a file without a name, and then copies each into the archive. | 200,000 tasks, half of them cancelled, took 3.2 s, against 4.2 s with the client of 0.9.0. That is one run each, on the same peers. It now reads twelve, with the threads that copy files, which was not measured. |
 | It saves up to 100 small objects in a call, and syncs each folder once. | 200,000 tiny files took 29 s, with a build running on the same cores. |
 | It restores up to 48 small objects in a call. | One call each gave 2,000 objects a second. In batches the first 1.8 million took 7 minutes, which is 4,300 a second. |
 | `backup` and `restore` get the JVM flags of other commands that move gigabytes. | Not measured by itself. |

@@ -8,4 +8,4 @@
 
 **Fix.** The id is compared only for a task from before the present era, as no other can have a forgotten run. Comparing the ids' places was rejected, as a pool that is restored at the same addresses has the same places. A task that is older than a restore, and is then adopted in this way, still has the fault.
 
-**Test.** `StoredOutputTest.aCopyOutlastsTheAdoptionOfItsAttemptButNotARestore`.
+**Test.** `StoredOutputTest.aCopyOutlastsTheAdoptionOfItsAttemptButNotARestore`. It failed with the fix undone.

@@ -8,4 +8,4 @@
 
 **Fix.** `PageObjects` reads the claims in the journal's rows too. An object's key has the time at which its task was accepted, which lies in another page, so the peer asks the pool for those tasks. Finished and unfinished tasks then name their attempts through one method.
 
-**Test.** `test_a_restore_has_earlier_attempts_and_names_its_date_and_a_wrong_key` in `test_backup_files.py`.
+**Test.** `test_a_restore_has_earlier_attempts_and_names_its_date_and_a_wrong_key` in `test_backup_files.py`. It failed with the fix undone.

@@ -10,4 +10,4 @@
 
 The peer that loads a page names the keys that it lacks for that page's unfinished tasks, and `allot restore` ends with an error that says what to do. A key's id in the head would have been cheaper, but earlier backups have none, and it would have alarmed pools without secrets.
 
-**Tests.** `test_a_folder_gains_only_what_is_new_and_a_missing_object_is_named`, which used to demand that no file is left, `test_a_restore_has_earlier_attempts_and_names_its_date_and_a_wrong_key`, and `PageObjectsTest.aSecretThatThePeerCannotOpenNamesItsKey`.
+**Tests.** `test_a_folder_gains_only_what_is_new_and_a_missing_object_is_named`, which used to demand that no file is left, `test_a_restore_has_earlier_attempts_and_names_its_date_and_a_wrong_key`, and `PageObjectsTest.aSecretThatThePeerCannotOpenNamesItsKey`. The first failed when the Java client recorded no gap, and the other two when the peer named no key.

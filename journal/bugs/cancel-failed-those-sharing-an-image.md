@@ -8,4 +8,4 @@
 
 **Fix.** A refusal of the attempt is `ImageCache.Refused`. Only the task in whose name the pull ran gets it, and the next one that waits pulls anew, from the pieces that the cache of files has. An evicted attempt is refused in the words of an outage, so an outage passes on in the same way.
 
-**Test.** `ImageCacheTest.aPullThatIsRefusedToOneTaskPassesToTheNext`.
+**Test.** `ImageCacheTest.aPullThatIsRefusedToOneTaskPassesToTheNext`. It failed with the fix undone.

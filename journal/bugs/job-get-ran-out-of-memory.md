@@ -10,4 +10,4 @@
 
 **Cost.** A larger job's lists are read twice, and its files replace older ones group by group.
 
-**Test.** `JobFetchTest.aJobOfManyFilesComesAGroupAtATime`.
+**Test.** `JobFetchTest.aJobOfManyFilesComesAGroupAtATime`. It failed with the fix undone. The script of warden-9 held, with a million files.

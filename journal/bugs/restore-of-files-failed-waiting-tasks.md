@@ -8,6 +8,6 @@
 
 **Fix.** The first call writes `filling` and the pool's id, which peers of either release take for a store that is away. A last call writes the plain id. The mark could not simply come last, as `FolderStore` writes nothing to a folder without one. A backup with damaged objects leaves the store away too, since a backup that was copied without its folder would otherwise fail every task. `--skip-lost` puts it in use all the same.
 
-**Cost.** A client of 0.9.0 never makes the last call. The status then says to run `restore --only-files` with this release.
+**Cost.** A client of 0.9.0 never makes the last call. [Its restore ends the filling all the same](old-clients-restore-left-the-store-shut.md), but after its `--only-files` the status says to run that with this release.
 
-**Tests.** `BackupFilesTest.aRestoreTakesAnEmptyStoreAndMendsItsOriginalsButLeavesAnothersAlone`, which used to demand the early mark, and `test_one_lost_object_spoils_neither_a_restore_nor_later_backups`.
+**Tests.** `BackupFilesTest.aRestoreTakesAnEmptyStoreAndMendsItsOriginalsButLeavesAnothersAlone`, which used to demand the early mark, and `test_one_lost_object_spoils_neither_a_restore_nor_later_backups`. The first failed with the early mark put back, and so did `test_a_restore_may_be_interrupted_at_each_call_for_files`.

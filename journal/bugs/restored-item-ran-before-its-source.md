@@ -10,4 +10,4 @@
 
 A new field would have needed level 8. The doubt is kept in `wereReady` instead, whose bits 0.9.0 ignores for claimed tasks, so a refill at level 7 is covered. An owner of 0.9.0 asks for no such task, so each new owner asks again for a queue that has any.
 
-**Tests.** `BackupStoriesTest.anItemThatWasRunningWaitsForItsSourceToRunAgain` and `JobOutputsTest.anItemThatRunsAgainIsWaitedFor`. Both failed before the fix.
+**Tests.** `BackupStoriesTest.anItemThatWasRunningWaitsForItsSourceToRunAgain` and `JobOutputsTest.anItemThatRunsAgainIsWaitedFor`. Both failed before the fix. With the doubt about claimed tasks undone, three of the six seeds of `RestoredPipelineTest` failed too.

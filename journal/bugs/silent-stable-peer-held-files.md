@@ -8,4 +8,4 @@
 
 **Fix.** Whenever the worker turns from a peer, it hangs up on all its calls there, and they go on with another. It turns when the view suspects the peer, when a call fails there, or when a probe gets no answer in 10 s. It no longer turns to a seed, which may be the silent peer.
 
-**Test.** `JoinTokenTest.aCallLeavesAStablePeerThatTheViewNoLongerTrusts`.
+**Test.** `JoinTokenTest.aCallLeavesAStablePeerThatTheViewNoLongerTrusts`. At first it passed with the fix undone, as it waited for 60 s, and the peer hangs up on an idle line after 30. It now waits for 20 s, and then failed without the fix.

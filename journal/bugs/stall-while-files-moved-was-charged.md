@@ -8,4 +8,4 @@
 
 **Fix.** The run's thread looks every 20 ms anyway, and now tells `RunTimes`. A look that is over 200 ms late counts as held up, and so does the time in which none of the peer's calls to the store has been answered for a second. So a silent store is charged for its first second.
 
-**Test.** `RunTimesTest.aStallOfThePeerOrTheStoreWhileFilesMoveIsNotItsOwnTime`.
+**Test.** `RunTimesTest.aStallOfThePeerOrTheStoreWhileFilesMoveIsNotItsOwnTime`. It failed with the fix undone.

@@ -10,4 +10,4 @@
 
 **Cost.** A reply must move 64 KiB in 5 s.
 
-**Test.** `DeskLineTest.aFrameThatStopsMovingEndsLongBeforeItsOwnTime`.
+**Test.** `DeskLineTest.aFrameThatStopsMovingEndsLongBeforeItsOwnTime`. It failed with the fix undone.

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepFaultsTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -93,6 +94,19 @@ class SweepFaultsTest extends StoreCase {
 
     assertThat(store.has(KEYS.doomed())).isFalse();
     assertThat(store.list(KEYS.all())).hasSizeGreaterThan(30);
+  }
+
+  @Test
+  @ExpectedToFail("the list stands for 17 minutes, as a deletion may still be on its way")
+  void aPeerThatIsKilledInASweepBlocksNoResend() throws IOException {
+    send("old");
+    age();
+    var _ = new DoomedList(store, KEYS, List.of(KEYS.piece(digest("old"))));
+    DoomedList.revoke(store, KEYS, Duration.ofMinutes(1).toMillis());
+
+    send("old");
+
+    assertThat(fileOf("old")).exists();
   }
 
   @Test

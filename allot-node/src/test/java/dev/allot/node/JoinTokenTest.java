@@ -213,7 +213,8 @@ class JoinTokenTest extends JoinedPool {
 
     desks.trust(join);
 
-    assertThatThrownBy(() -> call.get(60, TimeUnit.SECONDS)).hasCauseInstanceOf(ApiException.class);
+    // After 30 s the peer would hang up on the idle line, which ends the call too.
+    assertThatThrownBy(() -> call.get(20, TimeUnit.SECONDS)).hasCauseInstanceOf(ApiException.class);
   }
 
   @Test
