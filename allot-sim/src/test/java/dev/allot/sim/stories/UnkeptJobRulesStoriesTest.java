@@ -12,10 +12,12 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,5 +91,29 @@ class UnkeptJobRulesStoriesTest {
 
     assertThat(stage.send(List.of(Stage.inJob("a", "late"))).getFirst().jobId())
         .isLessThan(1L << 31);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "heavy-2: no queue gets a permit while 1,000 have ones that they cannot use",
+      withExceptions = AssertionError.class)
+  void smallItemsStartBehindOverAThousandThatWaitForALargePeer() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 4), peers(1, 8, "large"));
+    stage.submit(
+        IntStream.range(0, 1_200)
+            .mapToObj(i -> item(i).slots(8).sleepMs(600_000L).build())
+            .toList());
+    stage.world.runForMs(10_000);
+
+    stage.submit(IntStream.range(1_200, 1_240).mapToObj(i -> item(i).build()).toList());
+    stage.world.runForMs(10_000);
+
+    assertThat(job(stage, "j").succeeded()).isEqualTo(40);
+  }
+
+  /** Its priority gives it a queue of its own. */
+  private static TaskRequest.Builder item(int number) {
+    return sleep("j", 10).key("j:" + number).priority(600 - number).maxRunning(10_000);
   }
 }
