@@ -11,3 +11,5 @@ Id: heavy-2. The fix for [limited jobs with many queues](a-limited-job-with-prio
 **Cost.** A change may visit 1,400 queues. A job with items still waits once 1,000 of its queues on a shard hold permits that they cannot use, which takes a limit of over 1,000.
 
 **Test.** `ItemOrderStoriesTest.smallTasksStartBehindManyQueuesThatWaitForALargePeer`, whose two cases failed before.
+
+**What is left.** No queue gets a permit while 1,000 of the job's on a shard have ones that they cannot use (`LimitedQueues.MOST_PERMITTED`). 0.9.0 had no such bound. `UnkeptJobRulesStoriesTest.smallItemsStartBehindOverAThousandThatWaitForALargePeer` is expected to fail, and passes with 800.
