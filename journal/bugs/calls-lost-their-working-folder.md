@@ -6,13 +6,15 @@ A model tester of a day's work found it.
 
 **Cause.** The executor sent no folder.
 
-**Fix.** A call enters the folder that its program had as it was pickled, if the peer has that very folder. The path alone would not do, as each machine may have its own `/home/ann`. So the inode must be the same, and if both see it on a local disk, so must the running kernel. Otherwise the call runs in an empty folder, and fails with `cannot_travel` if it leaves a file there, or lists it while it is empty. An audit hook sees the listings, and is set only in that case. A request with `cwd`, `send` or `collect` has chosen its folder, and a relative `cwd` now starts from the program's.
+**Fix.** A call still runs in an empty folder, but fails with `cannot_travel` if it leaves a file there, or lists it while it is empty. An audit hook sees the listings. A request with `cwd`, `send` or `collect` has chosen its folder, and a relative `cwd` now starts from the program's.
 
 Sending `cwd` always was the simple way. It would fail every call on a pool with no shared disk, though most calls need no folder. A folder with no permissions would not do either, as `glob` hides the error.
 
-**Cost.** A call that wrote throwaway files to its working folder now writes them to the program's, as in a local pool, or fails. `$TMPDIR` is the place for those. A model tester of the fixes showed the worst of that (carry-1): calls that each used `input.txt` read each other's, and overwrote the user's file, with no error. It stands, as the other choice leaves every relative path wrong or refused, and no check sees what a child process writes.
+**A design that lost (ff83daf05).** A call entered its program's folder if the peer had that very one, by inode and kernel, as in a local pool. A model tester of the fixes showed its price (carry-1): calls that each used `input.txt`, as the manual's empty folder allowed, read each other's and overwrote the user's file, with no error. It was first kept, as it made ordinary relative paths work. But it traded one silent wrong answer for another, so it was removed.
 
-**What is left.** Where the folder is not shared, `os.path.exists` answers no, and Python has no audit event for that. Nor does the hook see what a child process or a C library lists.
+**Cost.** A program with relative paths must give `cwd`, and a call that leaves throwaway files must use `$TMPDIR`. Each call pays for the hook and a few listings, which was not timed.
+
+**What is left.** `os.path.exists` answers no, and Python has no audit event for that. Nor does the hook see what a child process or a C library lists.
 
 **Tests.** `test_surroundings.py`. `test_a_call_sees_nothing_that_an_earlier_one_left` now litters `$TMPDIR`.
 

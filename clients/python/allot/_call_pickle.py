@@ -18,7 +18,7 @@ import cloudpickle
 from allot import _annotations, _environment, _globals, _pickler, _program
 from allot._changed_modules import PLAIN, SetUp, orders_to_check, refuse_changes
 from allot._comparison import Expected
-from allot._folder import identify_folder
+from allot._folder import program_folder
 from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
 from allot._own_code import is_own_module
@@ -49,7 +49,7 @@ class Head(NamedTuple):
     needs_new_process: bool
     has_set_up: bool
     expected: Expected | None
-    folder: tuple[str, int, str]
+    folder: str
 
 
 class PickledCall(NamedTuple):
@@ -104,7 +104,7 @@ def dumps(
         needs_new_process=not packages <= sys.stdlib_module_names,
         has_set_up=set_up.call is not None,
         expected=expected,
-        folder=identify_folder(),
+        folder=program_folder(),
     )
 
 

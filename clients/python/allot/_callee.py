@@ -268,7 +268,7 @@ def serve(
     stem: str | None,
     stored_from: int,
     hides_files: bool,
-    folder: tuple[str, int, str] | None,
+    folder: str | None,
 ) -> int:
     """Prints the outcomes as the last line, and returns the exit code.
 
@@ -295,7 +295,7 @@ def serve(
             # Under another key this is a rerun, for which nobody would send the rest.
             if len(items) > 2 and os.environ["ALLOT_TASK_KEY"].startswith(key):
                 cutoff = _Cutoff(reply)
-            outcomes = _call_each(items, cutoff, _Loader(folder and WorkingFolder(*folder)))
+            outcomes = _call_each(items, cutoff, _Loader(WorkingFolder(folder) if folder else None))
     parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem, stored_from)
     with reply:
         reply.write(b"\n" + binascii.b2a_base64(parcel, newline=False))

@@ -106,7 +106,7 @@ class WarmInterpreterTest(SharingTestCase):
             seen = (
                 hasattr(os, "litter"),
                 os.getenv("LITTER"),
-                [*scratch.iterdir()],
+                [each.name for each in scratch.iterdir()],
                 handler,
                 blocked,
             )
@@ -118,7 +118,7 @@ class WarmInterpreterTest(SharingTestCase):
         executor, draws = self.warm(), set()
         for _ in range(8):
             seen, task_id, drawn = (future := executor.submit(look_and_litter)).result()
-            self.assertEqual(seen, (False, None, [], signal.SIG_DFL, set()))
+            self.assertEqual(seen, (False, None, [".cwd"], signal.SIG_DFL, set()))
             self.assertEqual(task_id, id_of(future))
             draws.add(drawn)
         self.assertEqual(len(draws), 8)

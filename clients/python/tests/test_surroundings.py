@@ -9,10 +9,8 @@ import time
 import unittest
 from pathlib import Path
 from typing import Any
-from unittest import mock
 
 from allot import AllotError, Executor, TaskRequest
-from allot._folder import identify_folder
 from tests.test_executor import PATIENCE_S
 from tests.test_shared_processes import SharingTestCase
 
@@ -24,22 +22,32 @@ class SurroundingsTest(SharingTestCase):
         Path("data").mkdir()
         Path("data/a").write_text("3")
 
-    def test_calls_run_in_the_folder_that_the_program_has_as_it_sends_them(self) -> None:
-        executor = self.executor()
-        written = executor.map(lambda n: Path(str(n)).write_text(str(os.listdir("data"))), range(3))  # noqa: PTH208
-        self.assertEqual(len(list(written)), 3)
-        self.assertEqual([Path(name).read_text() for name in "012"], ["['a']"] * 3)
-        relative = self.executor(cwd="data")
+    def test_a_relative_cwd_starts_from_the_programs_folder(self) -> None:
+        executor = self.executor(cwd="data")
         os.chdir("data")
-        for each in executor, relative:
-            self.assertEqual(each.submit(Path("a").read_text).result(PATIENCE_S), "3")
+        self.assertEqual(executor.submit(Path("a").read_text).result(PATIENCE_S), "3")
+
+    def test_a_throwaway_file_is_the_calls_own(self) -> None:
+        def through_a_file(text: str) -> str:
+            (own := Path("input")).write_text(text)
+            time.sleep(0.1)
+            try:
+                return own.read_text()
+            finally:
+                own.unlink()
+
+        Path("input").write_text("the user's")
+        executor = self.executor()
+        futures = [executor.submit(through_a_file, text) for text in "abcdef"]
+        self.assertEqual([each.result(PATIENCE_S) for each in futures], list("abcdef"))
+        self.assertEqual(Path("input").read_text(), "the user's")
 
     def test_the_working_folder_hides_no_module(self) -> None:
         Path("colorsys.py").write_text("raise OSError")
         found = self.executor().submit(lambda: __import__("colorsys").ONE_THIRD)
         self.assertEqual(found.result(PATIENCE_S), 1 / 3)
 
-    def test_a_call_fails_if_it_needs_a_folder_that_its_peer_lacks(self) -> None:
+    def test_a_call_fails_if_it_needs_its_programs_folder(self) -> None:
         def tidy() -> list[str]:
             (own := Path("own")).touch()
             names = [each.name for each in Path().iterdir()]
@@ -47,24 +55,18 @@ class SurroundingsTest(SharingTestCase):
             Path(tempfile.gettempdir(), "left").touch()
             return names
 
-        path, inode, boot = identify_folder()
         needy: list[Any] = [Path("model").touch, lambda: glob.glob("data/*")]  # noqa: PTH207
         needy.append(lambda: list(Path.cwd().glob("data/*")))
         needy += Path("../model").touch, lambda: glob.glob("../data/*")  # noqa: PTH207
-        namesakes = [("/no/such/folder", inode, boot), (path, inode + 1, boot)]
-        namesakes += [(path, inode, "another machine")] if boot else []
-        for folder in namesakes:
-            with mock.patch("allot._call_pickle.identify_folder", return_value=folder):
-                executor = self.executor()
-                self.assertEqual(executor.submit(tidy).result(PATIENCE_S), ["own"])
-                for future in map(executor.submit, needy):
-                    with self.assertRaisesRegex(AllotError, f"does not share .* {folder[0]};"):
-                        future.result(PATIENCE_S)
+        executor = self.executor()
+        self.assertEqual(executor.submit(tidy).result(PATIENCE_S), ["own"])
+        for future in map(executor.submit, needy):
+            with self.assertRaisesRegex(AllotError, f"empty one and not {Path.cwd()};"):
+                future.result(PATIENCE_S)
 
     @unittest.expectedFailure  # Python has no audit event for `stat`.
     def test_so_does_one_that_only_asks_for_a_file_there(self) -> None:
-        with mock.patch("allot._call_pickle.identify_folder", return_value=("/no/such", 1, "")):
-            future = self.executor().submit(Path("data/a").exists)
+        future = self.executor().submit(Path("data/a").exists)
         self.assertRaises(AllotError, future.result, PATIENCE_S)
 
     @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
