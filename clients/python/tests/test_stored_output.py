@@ -37,7 +37,8 @@ class OutputCase(PoolTestCase):
         addresses = {peer["id"]: peer["address"] for peer in self.read("peers")["peers"]}
         plans = json.loads((self.folder / "allot/pool/pool.json").read_text())["peers"]
         indexes = {plan["address"]: int(plan["index"]) for plan in plans}
-        return indexes[addresses[self.read("task", task_id)["peers"][-1]]]
+        task = self.read("task", task_id)
+        return indexes[addresses[task["result"]["peer"] if "result" in task else task["peers"][-1]]]
 
 
 class StoredOutput(OutputCase):

@@ -25,6 +25,7 @@ class CrewDevicesTest extends RunnerCase {
     TestRunner.Started started =
         peer.start(TestRunner.launch(task, null).among(new Crew(0, mates)));
 
-    TestRunner.assertEnded(started.exit().join(), 0, "none --export=ALL --preserve-env --overlap\n");
+    TestRunner.assertEnded(
+        started.exit().join(), 0, "none --export=ALL --preserve-env --overlap\n");
   }
 }
