@@ -334,6 +334,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
     if (cause instanceof RefusedWorkerException) {
       log.sayRarely("worker", turnedAway + cause.getMessage());
     } else if (Sockets.isWrongKey(failure) && incarnation.joinedByToken()) {
+      // This is also how a worker learns at once that it is revoked.
+      tls.doubtOwnCertificate();
       log.sayRarely(
           "key",
           "no handshake with "

@@ -64,7 +64,7 @@ public final class PeerTls {
       return false;
     }
 
-    /** A peer has shown a key that is not among the pool's, as far as this one knows. */
+    /** A peer has shown a key that this one does not know as the pool's, or has refused its own. */
     default void sawStranger() {}
   }
 
@@ -222,6 +222,11 @@ public final class PeerTls {
         build(
             clientOf(own).applicationProtocolConfig(offering(MEMBER_PROTOCOL)),
             new Checker((_, _) -> {})));
+  }
+
+  /** For a handshake that either end has refused. */
+  public void doubtOwnCertificate() {
+    keyring.sawStranger();
   }
 
   /** Pool keys are known by their fingerprints, so names and dates play no part. */
