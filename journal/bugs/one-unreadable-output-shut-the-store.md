@@ -8,6 +8,6 @@
 
 **Fix.** It covers output too. A backup reads an object alone if it cannot learn its size, and that read tells a bad object from an outage.
 
-**Still open, by reading.** A pin that cannot be read, or a HEAD that fails for one key during a send, still counts as an outage. Taking such a piece for absent would mend a resend, but a throttled bucket would then have submissions refused as invalid.
+**Still open.** A HEAD that fails for one key during a send still counts as an outage, as `SweepFaultsTest.aPieceWhoseSizeCannotBeReadShutsNothing` shows. By reading, so does a pin that cannot be read. Taking such a piece for absent would mend a resend, but a throttled bucket would then have submissions refused as invalid.
 
 **Test.** `StoredOutputTest.oneUnreadableOutputNeitherShutsTheStoreNorEndsABackup`, which failed with the first half of the fix undone. The tester's script held.

@@ -10,4 +10,4 @@
 
 On crowded cores the tester's folder was then taken after 77 s, where the script allows 60. Probably the next sweeper was deleting the rest of it, as files are refused while a sweep is at work on them.
 
-**Test.** `SweepFaultsTest.aPeerThatLeavesInASweepWithdrawsItsList`.
+**Test.** `SweepFaultsTest.aPeerThatLeavesInASweepWithdrawsItsList`. `aPeerThatIsKilledInASweepBlocksNoResend` is expected to fail.

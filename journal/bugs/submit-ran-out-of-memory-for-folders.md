@@ -10,4 +10,4 @@
 
 **Cost.** The first 5,000 names of each folder are walked twice.
 
-**Test.** `SmallHeapTest.foldersWithMoreFilesThanTheHeapHoldsAreSent` sends twelve folders of 10,000 files in a heap of 48 MB. It ran out of memory before the fix.
+**Test.** `SmallHeapTest.foldersWithMoreFilesThanTheHeapHoldsAreSent` sends twelve folders of 10,000 files in a heap of 48 MB. It ran out of memory before the fix. The tester's script held once, with eight folders of 90,000 files.

@@ -110,6 +110,23 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
+  @ExpectedToFail("only a failed read of a piece, a set or output is told from an outage")
+  void aPieceWhoseSizeCannotBeReadShutsNothing() throws IOException {
+    send("text");
+    String key = KEYS.piece(digest("text"));
+    inject(
+        (_, asked, real) -> {
+          if (asked.equals(key)) {
+            throw new IOException("Input/output error");
+          }
+          return real.call();
+        });
+
+    assertThatThrownBy(() -> store.size(key)).hasMessageContaining("Input/output error");
+    assertThat(store.trouble()).isNull();
+  }
+
+  @Test
   void anEmptyMountPointListsNothingAndTakesNothing() {
     var folder = new FolderStore(root);
     assertThatThrownBy(() -> unmounted(() -> folder.list("lanes/"), true))
