@@ -3,7 +3,9 @@ package dev.allot.sim.stories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.codec.Codec;
+import dev.allot.shard.store.RowKeys;
 import dev.allot.task.Shape;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -90,6 +92,16 @@ class JobRowFormatTest {
         .contains("awaiting=[1], ready=[2], asked=true");
     assertThat(read("record.Successors$Successor", List.of(JOB, "EACH", true)))
         .contains(REF, "kind=EACH, cancelled=true");
+  }
+
+  @Test
+  void aLanesLettersLieUnderTheirReceiverLaneTermAndNumber() {
+    byte[] key = RowKeys.laneMail(1, 2, 3, 4);
+
+    assertThat(HexFormat.of().formatHex(key))
+        .isEqualTo("59" + "00000001" + "00000002" + "0000000000000003" + "0000000000000004");
+    assertThat(RowKeys.firstIntOf(key)).isEqualTo(1);
+    assertThat(RowKeys.laneOfMail(key)).isEqualTo(2);
   }
 
   private static String read(String type, List<Object> row) throws ClassNotFoundException {
