@@ -9,6 +9,7 @@ import dev.allot.gateway.call.WholeViews;
 import dev.allot.membership.detector.VoterLiveness;
 import dev.allot.membership.rules.Quorums;
 import dev.allot.rpc.RpcClient;
+import dev.allot.view.JoinTokens;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
@@ -72,7 +73,12 @@ public final class RevisionWatch {
     Wait(PoolConfig poolConfig, View view, Reply<Spread> reply) {
       this.poolConfig = poolConfig;
       this.reply = reply;
-      view.members().forEach(member -> lacking.put(member.id(), member.host()));
+      // A worker that is revoked stays a member until its lease has ended, and cannot answer.
+      JoinTokens valid = JoinTokens.NONE.following(poolConfig);
+      view.members().stream()
+          .filter(
+              member -> member.credential() == null || valid.termsOf(member.credential()) != null)
+          .forEach(member -> lacking.put(member.id(), member.host()));
       votersLacking = new HashSet<>(view.voters().stream().map(Member::id).toList());
       majority = Quorums.majority(votersLacking.size());
       poll =

@@ -325,7 +325,10 @@ class JoinTokenStoriesTest {
 
   private void revokeThief(boolean wholeToken) {
     if (wholeToken) {
-      stage.<Revocation>call((api, reply) -> api.revokeToken("fleet", reply));
+      Revocation answer = stage.call((api, reply) -> api.revokeToken("fleet", reply));
+      assertThat(answer.toString())
+          .as("no wait for the revoked worker")
+          .doesNotContain(thief.name());
     } else {
       stage.<List<String>>call((api, reply) -> api.revokeWorker(thief.name(), reply));
     }
