@@ -8,4 +8,4 @@
 
 **Fix.** A page has 1,000 objects, and the folder stays open for the next. Spreading the keys over folders would have left existing stores as they were.
 
-**Test.** `SweepFaultsTest.aLargeFolderIsListedInPages`. The tester's script held, with 8 million objects and the default heap.
+**Test.** `SweepFaultsTest.aLargeFolderIsListedInPages`. The tester's script held, with 8 million objects and the default heap. Its control was not run.

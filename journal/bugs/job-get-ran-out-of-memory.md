@@ -10,4 +10,4 @@
 
 **Cost.** A larger job's lists are read twice, and its files replace older ones group by group.
 
-**Test.** `JobFetchTest.aJobOfManyFilesComesAGroupAtATime`. It failed with the fix undone. The script of warden-9 held, with a million files.
+**Test.** `JobFetchTest.aJobOfManyFilesComesAGroupAtATime`. It failed with the fix undone. The script of warden-9 held, with a million files. So did its control. That of caller-6 was stopped after 330 s on crowded cores, with no verdict.

@@ -10,4 +10,4 @@
 
 **Cost.** A reply must move 64 KiB in 5 s.
 
-**Test.** `DeskLineTest.aFrameThatStopsMovingEndsLongBeforeItsOwnTime`. It failed with the fix undone.
+**Test.** `DeskLineTest.aFrameThatStopsMovingEndsLongBeforeItsOwnTime`. It failed with the fix undone. The one run of the script's control timed out while it set up its pool, with no verdict.
