@@ -15,7 +15,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
 | heavy-2, in part | [A limited job leaves slots idle.](a-limited-job-left-slots-idle.md) | `UnkeptJobRulesStoriesTest` |
 | carry-14 | [A host without its domain is not found.](a-short-host-name-waits-for-ever.md) | `test_open_bugs.py` |
-| warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | `SweepFaultsTest` |
+| warden-6 and vault-4, in part | [A killed peer's sweep blocks files](restart-in-a-sweep-blocked-files.md), and [one object can shut the store](one-unreadable-output-shut-the-store.md). | `SweepFaultsTest` |
 | carry-11 | [Some writes to a memmap still vanish.](writes-to-a-memmap-vanished.md) | `test_surroundings.py` |
 | phase-5 | [Steps inside steps hang a large farm.](steps-inside-steps-hang-a-large-farm.md) | `StepFarmTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
@@ -67,7 +67,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Why there is no test |
 | --- | --- | --- |
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
-| vault-4, vault-5 and vault-6, in part | [One object can shut the store](one-unreadable-output-shut-the-store.md), [a backup lacks a stopped peer's output](backup-of-a-full-store-lacked-attempts.md), and [an old client leaves the store shut](old-clients-restore-left-the-store-shut.md). | None has been written. The last needs a client of 0.9.0. |
+| vault-5 and vault-6, in part | [A backup lacks a stopped peer's output](backup-of-a-full-store-lacked-attempts.md), and [an old client leaves the store shut](old-clients-restore-left-the-store-shut.md). | None has been written for the first. The second needs a client of 0.9.0. |
 | vault-2, in part | [Backups fail while a peer has dropped output.](backups-failed-while-results-expired.md) | It is known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |

@@ -231,7 +231,9 @@ final class Supervision {
         } finally {
           kept.detach();
         }
-        owner.ended(terminated, desired.killWanted() && (code() == Spawn.KILLED || cutShort()));
+        // After SIGTERM no process is a leftover, as it may be saving the task's work.
+        boolean struck = code() == Spawn.KILLED || cutShort() || (terminated && killing);
+        owner.ended(terminated, desired.killWanted() && struck);
         stdout.awaitCopy();
         stderr.awaitCopy();
         if (stdout.hasSpill() || stderr.hasSpill()) {

@@ -131,6 +131,28 @@ class PhaseTest extends RunnerCase {
   }
 
   @Test
+  void aCheckpointThatIsCutShortIsNotCollectedThoughLeftoversAreWaived() throws Exception {
+    store.fetched.complete(0L);
+    store.stored.complete(new FileSupply.Stored("set", null, List.of(), List.of()));
+    String saving =
+        "(trap '' TERM; while kill -0 $$; do echo ready; sleep 0.01; done 2>&-; echo alone; sleep 600); true";
+    TestRunner.Started task =
+        peer.start(
+            TestRunner.shell("a", saving).toBuilder()
+                .collect(List.of("*"))
+                .killLeftovers(true)
+                .build());
+    TestRunner.await(() -> peer.printed(task).contains("ready"));
+    task.run().terminate();
+    TestRunner.await(() -> peer.printed(task).contains("alone"));
+
+    task.run().kill();
+    task.exit().join();
+
+    assertThat(task.run().collected()).isNull();
+  }
+
+  @Test
   void anEnteredCommandHasTheGracePeriodThoughTheTasksOwnProcessesHaveEnded() throws Exception {
     store.fetched.complete(0L);
     store.stored.complete(new FileSupply.Stored("set", null, List.of(), List.of()));
