@@ -154,7 +154,7 @@ public final class CellPool implements AutoCloseable {
     FilePlan plan = cellMaker.currentPlan(tenant.viewer());
     Cell ready;
     while ((ready = takeReady(tenant, kind, mayTakeSpare)) != null) {
-      if (ready.canServe(plan) && ready.groups().limitAgain(limits)) {
+      if (ready.canServe(plan) && ready.groups().exist() && ready.groups().limitAgain(limits)) {
         return ready;
       }
       discard(ready);

@@ -108,6 +108,10 @@ public final class CellGroups {
     return Janitor.members(requireNonNull(groups.freezer()).folder()).toList();
   }
 
+  public boolean exist() {
+    return groups.exist();
+  }
+
   public Limits limits() {
     return new Limits(memoryLimitBytes, processLimit);
   }
