@@ -204,11 +204,14 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(100_000);
     SimulatedHost other = join(stage.pool.addJoinToken("next", "rented", BOUNDS), 1);
 
+    var revoked = idOf(thief);
     revokeThief(wholeToken);
-    assertThat(stage.view().trusts(idOf(thief))).isFalse();
+    assertThat(stage.view().trusts(revoked)).isFalse();
     thief.machine().crash();
     stage.pool.start(thief);
     stage.world.runForMs(20_000);
+
+    assertThat(stage.view().member(revoked)).isNull();
 
     assertThat(thief.ready()).isFalse();
     assertThat(stage.task(id).host()).isEqualTo(other.name());
