@@ -68,6 +68,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
 | vault-5 and vault-6, in part | [A backup lacks a stopped peer's output](backup-of-a-full-store-lacked-attempts.md), and [an old client leaves the store shut](old-clients-restore-left-the-store-shut.md). | None has been written for the first. The second needs a client of 0.9.0. |
+| | [Output with a gap](../gaps-in-output.md) is called nowhere, and may hang 0.9.0 after going back. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
+| | An ended task that awaits the store counts toward its cap, and a health check on a late mount keeps the unit down. | None has been written. |
+| caller-17, in part | An array's other elements run beside a conflict. | `ArrayStoriesTest` requires that the answer says so. |
 | vault-2, in part | [Backups fail while a peer has dropped output.](backups-failed-while-results-expired.md) | It is known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
