@@ -38,4 +38,4 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 | Membership | [quorums when a disk can be old](membership-quorums.md), [suspecting a peer](membership-detection.md), [starved or stopped](starved-or-stopped.md), [faults at the peak](peak.md), [coming back at other addresses](moved-disks.md), [lanes that die](lanes-that-die.md), [cordons and peers that are gone](peers-for-operators.md), [a disk is its id](disk-identity.md), [drains and stray zones](drains-and-stray-zones.md), [worker-only peers](worker-only-peers.md), [a quick takeover](quick-takeover.md), [leave to stop](leave-to-stop.md), [levels](levels.md), [silent workers and lost packets](silent-workers-and-lost-packets.md) |
 | The process | [bounds on memory and time](bounds.md), [overload](overload.md), [errors that would stop every peer](errors-that-spread.md), [a task's CPU](cpu-for-a-task.md), [CPU weights](cpu-weights.md), [memory ceilings](memory-ceiling.md), [tasks of a stopped peer](stopped-peers.md), [links](links.md), [JVM flags](jvm-flags.md), [cold peers](cold-peers.md), [the first job](first-job.md), [0.5.0 on 80 machines](eighty-machines.md), [busy cores](busy-cores.md), [brief commands](brief-commands.md), [busy and sick machines](slow-machines.md), [isolating tasks](task-isolation.md), [what a task shares](what-a-task-shares.md), [running as a person](running-as-a-person.md), [launching commands](launching-commands.md), [prepared commands](prepared-commands.md), [monitoring](monitoring.md), [replacing the pool key](pool-key.md), [when a task has ended](task-end.md), [the output of earlier attempts](output-of-earlier-attempts.md), [images](images.md), [new pools](new-pools.md), [repeated reads](repeated-reads.md), [separate machines after 0.6.0](separate-machines.md), [modules and names](modules-and-names.md), [the size of the code](size-of-the-code.md), [the speed targets](speed-targets.md) |
 | The command line, clients and page | [the launcher](launcher.md), [start-up time](command-start-up.md), [jobs that are safe to send again](job-keys.md), [which tasks a job lacks](missing-tasks.md), [output that is whole](whole-output.md), [leaving a paused peer](client-failover.md), [calling the owner](calling-the-owner.md), [Python calls as tasks](python-calls.md), [the web page](web-page.md), [placeholders](placeholders.md), [input for other tools](input-for-other-tools.md), [rebuilding a script's classes](rebuilding-classes.md), [a Slurm front end](slurm-front-end.md), [warm interpreters](warm-interpreters.md), [the chunks of a map](chunks-of-a-map.md), [quick output](quick-output.md), [the page's age and actions](page-age-and-actions.md), [large jobs](large-jobs.md), [single calls](single-calls.md) |
-| Checking | [checks on their own cores](checks-on-their-own-cores.md), [the swarm](simulation.md), [judging a run](judging-a-run.md), [judging shares](judging-shares.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md), [packets](packets.md), [more machines](more-machines.md), [the measurements of 0.4.0](measurements-0.4.0.md), [the manual](manual.md), [modules and names](modules.md), [trying a week's work](trying-a-weeks-work.md), [mending the judge](mending-the-judge.md), [the twin](the-twin.md), [trying task endings](trying-task-endings.md), [trying isolation](trying-isolation.md), [trying job records](trying-job-records.md), [trying disk identity](trying-disk-identity.md), [trying pipelines](trying-pipelines.md), [trying the senders](trying-the-senders.md), [checking the judge](checking-the-judge.md), tries of [the deciders](trying-the-deciders.md), [the black box on them](trying-the-black-box.md), [workers](trying-workers.md), [five seats](trying-five-seats.md), [Slurm](trying-slurm.md) and [Python calls](trying-python.md), [trying backups](trying-backups.md), [trying failover](trying-failover.md), [trying files](trying-files.md), [trying images](trying-images.md), [trying restarts and upgrades](trying-restarts-and-upgrades.md), [upgrading to 0.9.0](upgrading-to-0.9.md), [trying the launch](trying-the-launch.md), [trying the share rules](trying-the-share-rules.md), [trying the codec and starts](trying-the-codec-and-starts.md), [the promises of 0.9.0](checking-the-promises-for-0.9.md) and [of 0.7.0](checking-the-promises-for-0.7.md), [its black box](black-box-for-0.7.md), [its timings](timing-0.7.md), [its last changes](trying-the-last-changes.md), [the mends that it lacks](mends-left-out-of-0.7.md), [old data and old finds](old-data-and-old-finds.md), [pure cgroup v2](pure-cgroup-v2.md), [what testers saw after 0.7.0](testing-after-0.7.md), [after its first mends](testing-after-0.7-again.md) and [a third time](testing-after-0.7-a-third-time.md), [what they saw before 0.8.0](testing-before-0.8.md), [the checks of 0.8.0](checks-of-0.8.md), [a second reading of changed tests](reading-changed-tests.md), [endings for the swarm](swarm-endings-for-repairs.md), [fresh seeds for 0.9.0](fresh-seeds-for-0.9.md), [old finds on 0.9.0](old-finds-on-0.9.md), [its timings](timing-0.9.md) |
+| Checking | [the checks at level 8](checks-at-level-8.md), [checks on their own cores](checks-on-their-own-cores.md), [the swarm](simulation.md), [judging a run](judging-a-run.md), [judging shares](judging-shares.md), [the ideal scheduler](ideal-scheduler.md), [the black-box checker](black-box-checker.md), [defences taken out](teeth.md), [separate machines](real-machines.md), [packets](packets.md), [more machines](more-machines.md), [the measurements of 0.4.0](measurements-0.4.0.md), [the manual](manual.md), [modules and names](modules.md), [trying a week's work](trying-a-weeks-work.md), [mending the judge](mending-the-judge.md), [the twin](the-twin.md), [trying task endings](trying-task-endings.md), [trying isolation](trying-isolation.md), [trying job records](trying-job-records.md), [trying disk identity](trying-disk-identity.md), [trying pipelines](trying-pipelines.md), [trying the senders](trying-the-senders.md), [checking the judge](checking-the-judge.md), tries of [the deciders](trying-the-deciders.md), [the black box on them](trying-the-black-box.md), [workers](trying-workers.md), [five seats](trying-five-seats.md), [Slurm](trying-slurm.md) and [Python calls](trying-python.md), [trying backups](trying-backups.md), [trying failover](trying-failover.md), [trying files](trying-files.md), [trying images](trying-images.md), [trying restarts and upgrades](trying-restarts-and-upgrades.md), [upgrading to 0.9.0](upgrading-to-0.9.md), [trying the launch](trying-the-launch.md), [trying the share rules](trying-the-share-rules.md), [trying the codec and starts](trying-the-codec-and-starts.md), [the promises of 0.9.0](checking-the-promises-for-0.9.md) and [of 0.7.0](checking-the-promises-for-0.7.md), [its black box](black-box-for-0.7.md), [its timings](timing-0.7.md), [its last changes](trying-the-last-changes.md), [the mends that it lacks](mends-left-out-of-0.7.md), [old data and old finds](old-data-and-old-finds.md), [pure cgroup v2](pure-cgroup-v2.md), [what testers saw after 0.7.0](testing-after-0.7.md), [after its first mends](testing-after-0.7-again.md) and [a third time](testing-after-0.7-a-third-time.md), [what they saw before 0.8.0](testing-before-0.8.md), [the checks of 0.8.0](checks-of-0.8.md), [a second reading of changed tests](reading-changed-tests.md), [endings for the swarm](swarm-endings-for-repairs.md), [fresh seeds for 0.9.0](fresh-seeds-for-0.9.md), [old finds on 0.9.0](old-finds-on-0.9.md), [its timings](timing-0.9.md) |
