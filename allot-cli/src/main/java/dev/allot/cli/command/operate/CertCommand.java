@@ -1,7 +1,7 @@
 package dev.allot.cli.command.operate;
 
 import dev.allot.cli.command.Subcommand;
-import dev.allot.cli.input.HostNames;
+import dev.allot.cli.input.HostSyntax;
 import dev.allot.node.PoolKey;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +21,7 @@ public final class CertCommand extends Subcommand {
       names = "--domain",
       paramLabel = "DOMAIN",
       split = ",",
-      converter = HostNames.Domains.class,
+      converter = HostSyntax.Domains.class,
       description = "Make it good only for this host or domain. Give a browser no other kind.")
   List<String> domains = new ArrayList<>();
 

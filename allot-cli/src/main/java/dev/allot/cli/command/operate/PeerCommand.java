@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.net.HostAndPort;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.DeviceOption;
-import dev.allot.cli.input.HostNames;
+import dev.allot.cli.input.HostSyntax;
 import dev.allot.cli.input.Sizes;
 import dev.allot.env.Address;
 import dev.allot.exec.account.TaskUsers;
@@ -95,7 +95,7 @@ public class PeerCommand extends Subcommand {
       names = "--http-name",
       paramLabel = "HOST",
       split = ",",
-      converter = HostNames.class,
+      converter = HostSyntax.class,
       description =
           "Another name or address by which clients reach it, for its certificate. The first stands in its URL.")
   List<String> httpNames = new ArrayList<>();
@@ -326,7 +326,7 @@ public class PeerCommand extends Subcommand {
     public Address convert(String text) {
       try {
         var parsed = HostAndPort.fromString(text.strip()).requireBracketsForIPv6();
-        if (parsed.hasPort() && parsed.getPort() > 0 && HostNames.isValid(parsed.getHost())) {
+        if (parsed.hasPort() && parsed.getPort() > 0 && HostSyntax.isValid(parsed.getHost())) {
           return new Address(parsed.getHost(), parsed.getPort());
         }
       } catch (IllegalArgumentException e) {

@@ -6,7 +6,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads the options that take a host's name or address. */
-public final class HostNames implements ITypeConverter<String> {
+public final class HostSyntax implements ITypeConverter<String> {
   private static final Pattern NAME = Pattern.compile("[\\w-]{1,63}(\\.[\\w-]{1,63}){0,126}\\.?");
 
   public static boolean isValid(String host) {
