@@ -135,7 +135,15 @@ class JoinTokenTest extends JoinedPool {
     thief.signForItself();
     var desks = new DeskClient(freeAddress(), join);
     opened.push(desks);
-    assertThat(desks.useFiles(thief, new FileCall.ProbeStore()).hitch()).isNull();
+    // The stable peer that it picks may not have looked at the store yet.
+    eventually(
+        () -> {
+          try {
+            return desks.useFiles(thief, new FileCall.ProbeStore()).hitch() == null;
+          } catch (Exception e) {
+            throw new AssertionError(e);
+          }
+        });
     assertThat(isAnsweredAs(thief, new PeerId(1), 60)).isTrue();
     String old = Files.readString(folder.resolve("key"));
     PoolKey newKey = PoolKey.generate(folder.resolve("new"));
