@@ -1,7 +1,5 @@
 package dev.allot.bench;
 
-import com.google.common.base.Defaults;
-import com.google.common.reflect.Reflection;
 import dev.allot.env.Address;
 import dev.allot.env.Environment;
 import dev.allot.env.NodeId;
@@ -18,28 +16,20 @@ import dev.allot.node.tls.PeerTls;
 import dev.allot.peer.Peer;
 import dev.allot.peer.Wire;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Method;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hosts many worker-only peers in one process, to measure what they cost real stable peers. Each
- * has the real protocol and TLS links, but no disk or HTTP, and runs only tasks that sleep.
+ * has the real protocol and TLS links, but no disk or HTTP, and starts no process.
  */
 public final class Fleet implements AutoCloseable {
   /** Each turn of a loop ends with a look at the links of all its workers. */
   private static final int WORKERS_A_LOOP = 100;
-
-  private static final long SLOT_MEMORY_MB = 4096;
-  private static final long LAUNCH_MICROS = 1_000;
 
   private final PeerTls tls;
   private final List<Address> join;
@@ -66,7 +56,7 @@ public final class Fleet implements AutoCloseable {
             listen, join, slots, List.of(), zone, name, "", Map.of(), NodeId.named(name), true);
     var network = new TlsNetwork(loop, Wire.CODEC, tls, listen, listen, log);
     networks.add(network);
-    var hollow = new Hollow(loop, slots);
+    var hollow = new HollowMachine(loop, slots);
     var world =
         new Environment(
             loop,
@@ -95,39 +85,5 @@ public final class Fleet implements AutoCloseable {
     loops.forEach(NettyLoop::stopActions);
     networks.forEach(TlsNetwork::close);
     loops.forEach(NettyLoop::close);
-  }
-
-  /** A machine that keeps nothing, is always well, and fails every command. */
-  private record Hollow(NettyLoop loop, int slots) implements InvocationHandler {
-    <T> T as(Class<T> part) {
-      return Reflection.newProxy(part, this);
-    }
-
-    @Override
-    public @Nullable Object invoke(Object proxy, Method method, Object[] given) throws Throwable {
-      switch (method.getName()) {
-        case "write", "reserve", "stamp" -> loop.execute((Runnable) given[given.length - 1]);
-        case "rehearse" -> loop.execute(() -> ((LongConsumer) given[0]).accept(LAUNCH_MICROS));
-        case "checkAccounts" -> answer(given[1], List.of());
-        case "readOutput" -> answer(given[2], null);
-        case "start" -> answer(given[1], Runner.Exit.of(127, "this worker runs only sleep_ms\n"));
-        default -> {}
-      }
-      return switch (method.getName()) {
-        case "start" -> as(Runner.Run.class);
-        case "launching" -> new Runner.Launching(0, LAUNCH_MICROS, true);
-        case "memoryMb" -> proxy instanceof Runner ? SLOT_MEMORY_MB * slots : 0L;
-        case "canSlow" -> true;
-        default ->
-            method.isDefault()
-                ? InvocationHandler.invokeDefault(proxy, method, given)
-                : Defaults.defaultValue(method.getReturnType());
-      };
-    }
-
-    @SuppressWarnings("unchecked") // The method's name tells the type.
-    private void answer(Object callback, @Nullable Object value) {
-      loop.execute(() -> ((Consumer<@Nullable Object>) callback).accept(value));
-    }
   }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench-workers",
     hidden = true,
-    description = "Run many workers in this process, with real links, for tasks with sleep_ms.")
+    description = "Run many workers in this process, with real links, for tasks that only sleep.")
 public final class BenchWorkersCommand extends Subcommand {
   @Option(names = "--key", paramLabel = "FILE", required = true, description = "The pool key.")
   Path key;
