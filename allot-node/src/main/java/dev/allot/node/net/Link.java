@@ -21,6 +21,9 @@ final class Link {
   /** Two connections this close in age were dialled at once from both ends. */
   static final int CROSSING_TICKS = 5;
 
+  /** Fewer in a tick lie too far apart for longer turns to join them. */
+  private static final int WRITES_OF_A_BUSY_LINK = 20;
+
   private final TlsNetwork network;
   private final Loop loop;
   private final LinkLimits limits;
@@ -33,6 +36,8 @@ final class Link {
   private long retryMs;
   private int ticksUnused;
   private int ticksSinceWrite;
+  private int writesInTick;
+  private boolean busy;
 
   Link(TlsNetwork network, Loop loop, LinkLimits limits, Contact far) {
     this.network = network;
@@ -51,6 +56,11 @@ final class Link {
 
   long queuedBytes() {
     return queuedBytes;
+  }
+
+  /** Whether it was written often in the last tick. */
+  boolean busy() {
+    return busy;
   }
 
   boolean full() {
@@ -87,14 +97,18 @@ final class Link {
     network.countQueued(bytes);
   }
 
-  void flush() {
-    if (connection != null && unsent != null) {
-      ByteBuf frames = unsent;
-      int bytes = frames.readableBytes();
-      unsent = null;
-      ticksSinceWrite = 0;
-      connection.send(frames).addListener(_ -> count(-bytes));
+  /** Returns the bytes that it wrote. */
+  int flush() {
+    if (connection == null || unsent == null) {
+      return 0;
     }
+    ByteBuf frames = unsent;
+    int bytes = frames.readableBytes();
+    unsent = null;
+    ticksSinceWrite = 0;
+    writesInTick++;
+    connection.send(frames).addListener(_ -> count(-bytes));
+    return bytes;
   }
 
   private void open() {
@@ -178,6 +192,8 @@ final class Link {
 
   /** Returns true if the link has fallen idle and closed. */
   boolean tick() {
+    busy = writesInTick >= WRITES_OF_A_BUSY_LINK;
+    writesInTick = 0;
     ticksSinceWrite++;
     ticksUnused++;
     if (connection != null) {

@@ -6,7 +6,8 @@ package dev.allot.node.net;
  * put the same messages in fewer packets.
  *
  * <p>They also delay every message, so a peer that carries little, or whose packets are cheap, is
- * never paced.
+ * never paced. And only {@linkplain Link#busy busy} links count, as longer turns cannot join writes
+ * that each go to another of a thousand workers.
  */
 final class Pacer {
   private static final long PERIOD_MICROS = 250_000;
@@ -21,26 +22,27 @@ final class Pacer {
 
   private long periodStartMicros;
   private long writingMicros;
-  private long sentBytesBefore;
+  private long sentBytes;
   private long turnMicros;
 
-  /**
-   * Takes in one turn's writes, and returns how long a turn should last at least.
-   *
-   * @param sentBytes since the process started
-   */
-  long wrote(long fromMicros, long toMicros, long sentBytes, int links) {
-    writingMicros += toMicros - fromMicros;
-    long periodMicros = toMicros - periodStartMicros;
+  /** Takes in one write to a busy link. */
+  void wrote(long micros, long bytes) {
+    writingMicros += micros;
+    sentBytes += bytes;
+  }
+
+  /** How long a turn should last at least. */
+  long shortestTurnMicros(long nowMicros, int busyLinks) {
+    long periodMicros = nowMicros - periodStartMicros;
     if (periodMicros >= PERIOD_MICROS) {
-      boolean heavy = (sentBytes - sentBytesBefore) * 1e6 / periodMicros >= MIN_BYTES_A_SECOND;
+      boolean heavy = sentBytes * 1e6 / periodMicros >= MIN_BYTES_A_SECOND;
       boolean dear = writingMicros > MAX_PART_SPENT_WRITING * periodMicros;
-      long longest = Math.min(MAX_TURN_MICROS, MAX_TURN_MICROS_A_LINK * links);
+      long longest = Math.min(MAX_TURN_MICROS, MAX_TURN_MICROS_A_LINK * busyLinks);
       turnMicros =
           heavy ? Math.clamp(turnMicros + (dear ? STEP_MICROS : -STEP_MICROS), 0, longest) : 0;
-      periodStartMicros = toMicros;
+      periodStartMicros = nowMicros;
       writingMicros = 0;
-      sentBytesBefore = sentBytes;
+      sentBytes = 0;
     }
     return turnMicros;
   }

@@ -71,6 +71,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private @Nullable Listener listener;
   private volatile PeerId incarnation = PeerId.ANY;
   private long arrivingBytes;
+  private int busyLinks;
   private volatile @Nullable Sighting otherRelease;
 
   private volatile int connectionCount;
@@ -215,12 +216,15 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   private void flush() {
-    long fromMicros = loop.nowMicros();
     while (!toFlush.isEmpty()) {
-      toFlush.remove().flush();
+      Link link = toFlush.remove();
+      long fromMicros = loop.nowMicros();
+      int bytes = link.flush();
+      if (link.busy()) {
+        pacer.wrote(loop.nowMicros() - fromMicros, bytes);
+      }
     }
-    loop.setShortestTurnMicros(
-        pacer.wrote(fromMicros, loop.nowMicros(), sentBytes.get(), links.size()));
+    loop.setShortestTurnMicros(pacer.shortestTurnMicros(loop.nowMicros(), busyLinks));
   }
 
   void dial(Contact to) {
@@ -307,6 +311,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       }
     }
     links.values().removeIf(Link::tick);
+    busyLinks = (int) links.values().stream().filter(Link::busy).count();
     foundAt.values().removeIf(link -> link.connection() == null);
   }
 

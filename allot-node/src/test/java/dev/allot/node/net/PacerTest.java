@@ -7,15 +7,14 @@ import org.junit.jupiter.api.Test;
 class PacerTest {
   private final Pacer pacer = new Pacer();
   private long nowMicros;
-  private long sentBytes;
 
   /** Returns the pacer's last word, after turns of 10 ms each. */
   private long run(int turns, long writingMicros, long bytes, int links) {
     long turnMicros = 0;
     for (int turn = 0; turn < turns; turn++) {
       nowMicros += 10_000;
-      sentBytes += bytes;
-      turnMicros = pacer.wrote(nowMicros - writingMicros, nowMicros, sentBytes, links);
+      pacer.wrote(writingMicros, bytes);
+      turnMicros = pacer.shortestTurnMicros(nowMicros, links);
     }
     return turnMicros;
   }
