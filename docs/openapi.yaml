@@ -87,6 +87,14 @@ paths:
       responses:
         "200":
           description: Every task is accepted or a duplicate.
+          headers:
+            Server-Timing:
+              description: >-
+                The ms until the first shard had stored its tasks. `http` is for reading the request,
+                `turn` for getting this peer's protocol thread, `gateway` for checks and jobs' records,
+                `link` for the way to the shard's owner and back, and `owner` for the commit.
+                `total` lasts until the answer. A result's `slow_start` begins at the owner.
+              schema: {type: string}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcomes"}

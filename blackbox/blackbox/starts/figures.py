@@ -1,7 +1,7 @@
 """What a run shows, as lines of text."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 from blackbox.starts.team import Start
@@ -46,12 +46,46 @@ def waits(title: str, lanes: list[list[Start]]) -> str:
 
 
 def slow_stages(starts: Iterable[Start]) -> str:
-    """By the pool's own account."""
+    """By the pool's own account, and then the whole way of typical and of the slowest starts."""
+    starts = list(starts)
     stages: Counter[str] = Counter()
     for start in starts:
         stages.update(start.slow_start)
     parts = (f"{name[:-3]} {ms / stages.total():.0%}" for name, ms in stages.most_common() if ms)
-    return ", ".join(parts) or "none"
+    timed = sorted(
+        (start for start in starts if start.timing and start.reported and start.attempts <= 1),
+        key=lambda start: start.reported[0] - start.sent,
+    )
+    bands = {
+        "middle fifth": timed[len(timed) * 2 // 5 : len(timed) * 3 // 5],
+        "slowest 1%": timed[len(timed) * 99 // 100 :],
+    }
+    ways = (f"\n  {name}, mean ms: {mean_way(band)}" for name, band in bands.items() if band)
+    return (", ".join(parts) or "none") + "".join(ways)
+
+
+def way_s(start: Start) -> dict[str, float]:
+    """The parts add up to its wait. A way there is taken for half of its round trip."""
+    timing = start.timing
+    way = {
+        "client": (start.acknowledged - start.sent - timing["total"]) / 2,
+        **{name: timing[name] for name in ("http", "turn", "gateway")},
+        "to owner": timing["link"] / 2,
+    }
+    if start.slow_start:
+        way |= {name[:-3]: ms / 1000 for name, ms in start.slow_start.items()}
+    else:
+        way |= {"commit": timing["owner"], "launch": start.launch_s or 0}
+    rest = "report" if start.slow_start else "delivery and report"
+    return way | {rest: start.reported[0] - start.sent - sum(way.values())}
+
+
+def mean_way(starts: list[Start]) -> str:
+    sums: dict[str, float] = defaultdict(float)
+    for start in starts:
+        for name, seconds in way_s(start).items():
+            sums[name] += seconds
+    return ", ".join(f"{name} {1000 * seconds / len(starts):.1f}" for name, seconds in sums.items())
 
 
 def slots_held(starts: Iterable[Start], since: float, until: float) -> float:

@@ -5,6 +5,7 @@ import http.client
 import json
 import random
 import ssl
+import threading
 import time
 from collections import deque
 from dataclasses import dataclass
@@ -16,6 +17,20 @@ from blackbox.record import Json
 GIVE_UP_ON_A_PEER_S = 2.0
 PATIENCE_S = 120.0
 PAUSE_S = 0.05
+
+
+class _LastReply(threading.local):
+    timing = ""
+
+
+_last_reply = _LastReply()
+
+
+def take_timing() -> dict[str, float]:
+    """The peers' own account of this thread's last call by a PlainClient, in seconds."""
+    parts = (part.split(";dur=") for part in _last_reply.timing.split(", ") if part)
+    _last_reply.timing = ""
+    return {name: float(ms) / 1000 for name, ms in parts}
 
 
 @dataclass(frozen=True)
@@ -77,6 +92,7 @@ class PlainClient:
         response = connection.getresponse()
         content = response.read().decode()
         idle.append(connection)
+        _last_reply.timing = response.getheader("Server-Timing", "")
         if response.getheader("Allot-Slow"):
             self._move_on()
         return response.status, content

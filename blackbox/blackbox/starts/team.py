@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from urllib.parse import urlencode
 
 from blackbox.record import Json
-from blackbox.starts.plain import PlainClient, Site
+from blackbox.starts.plain import PlainClient, Site, take_timing
 
 # Linux's number. The kernel dates each report, so a busy reader adds nothing to a wait.
 SO_TIMESTAMPNS = 35
@@ -46,6 +46,7 @@ class Start:
     ran_until: float = 0
     charged_ms: int = 0
     slow_start: dict[str, int] = field(default_factory=dict)
+    timing: dict[str, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -86,9 +87,9 @@ class Team:
         starts = [Start(time.time()) for _ in tasks]
         self.starts.update(zip((task["key"] for task in tasks), starts, strict=True))
         ids = submit(tasks)
-        acknowledged = time.time()
+        acknowledged, timing = time.time(), take_timing()
         for start, task_id in zip(starts, ids, strict=True):
-            start.id, start.acknowledged = task_id, acknowledged
+            start.id, start.acknowledged, start.timing = task_id, acknowledged, timing
 
     def wrong_answers(self, *, cancel: bool) -> list[str]:
         """Waits for every result, and says what is wrong with any."""

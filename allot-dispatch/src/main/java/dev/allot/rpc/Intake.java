@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class Intake {
 
   private final Loop loop;
   private final Supplier<LaneTree> tree;
+  private final IntSupplier level;
   private final IntFunction<@Nullable Shard> shards;
   private final BooleanSupplier startsHeldBack;
   private final SharedSpace space = new SharedSpace(MAX_BYTES);
@@ -72,11 +74,13 @@ final class Intake {
   Intake(
       Loop loop,
       Supplier<LaneTree> tree,
+      IntSupplier level,
       IntFunction<@Nullable Shard> shards,
       BooleanSupplier startsHeldBack) {
     this.startsHeldBack = startsHeldBack;
     this.loop = loop;
     this.tree = tree;
+    this.level = level;
     this.shards = shards;
     rate = new AdmissionRate(loop.nowMicros());
   }
@@ -103,7 +107,9 @@ final class Intake {
       reply.accept(new Response.Overloaded());
       return;
     }
-    Call call = new Call(id, shard, tasks, NewTask.cost(tasks), loop.nowMs() + holdMs, reply);
+    Call call =
+        new Call(
+            id, shard, tasks, NewTask.cost(tasks), loop.nowMicros(), loop.nowMs() + holdMs, reply);
     open.add(id);
     count(line, call.cost());
     if (line.quietWith(call)) {
@@ -207,11 +213,15 @@ final class Intake {
                 call.reply()
                     .accept(
                         admitted != null
-                            ? new Response.Admissions(admitted)
+                            ? new Response.Admissions(admitted, tookMicros(call))
                             : notTaken(call.shard()));
                 advance();
               }
             });
+  }
+
+  private @Nullable Long tookMicros(Call call) {
+    return level.getAsInt() >= 8 ? loop.nowMicros() - call.cameAtMicros() : null;
   }
 
   private static Response notTaken(Shard shard) {

@@ -50,6 +50,7 @@ final class IntakeLine {
       Shard shard,
       List<NewTask> tasks,
       int cost,
+      long cameAtMicros,
       long expiresAtMs,
       Consumer<Response> reply) {}
 

@@ -70,7 +70,8 @@ public sealed interface Response {
   record CallKnown(boolean pending) implements Response {}
 
   /** In the order of the tasks. */
-  record Admissions(List<Admitted> tasks) implements Response {}
+  record Admissions(List<Admitted> tasks, @Since(8) @Nullable Long tookMicros)
+      implements Response {}
 
   /** The places of the keys that the shard may have accepted, and its tallies of the jobs. */
   record KeysFound(List<Integer> places, List<JobTally> tallies) implements Response {}

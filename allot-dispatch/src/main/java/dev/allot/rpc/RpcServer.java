@@ -47,6 +47,7 @@ public final class RpcServer {
         new Intake(
             loop,
             () -> router.view().poolConfig().lanes(),
+            () -> router.view().level(),
             dispatcher::shard,
             dispatcher::holdsBack);
     feeds = new FeedServer(loop, router, dispatcher);

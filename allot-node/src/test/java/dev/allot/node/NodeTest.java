@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.allot.api.KeyPlaces;
@@ -146,6 +147,27 @@ class NodeTest {
     String owner = Iterables.getOnlyElement(Maps.filterValues(hints, String::isEmpty).keySet());
     hints.remove(owner);
     assertThat(hints.values()).containsOnly(KeyPlaces.of("k", 4) + "/4 " + owner);
+  }
+
+  @Test
+  void aSubmissionSaysWhereItsTimeWent() throws Exception {
+    NodeConfig peer = startThreePeers().getFirst();
+    String admin = found(peer);
+    String task = "{\"tasks\": [{\"lane\": \"a\", \"sleep_ms\": 1}]}";
+    untilServed(peer, "/v1/tasks", admin, task);
+
+    var headers = send(peer, "/v1/tasks", admin, task).headers();
+
+    Map<String, Double> ms =
+        Maps.transformValues(
+            Splitter.on(", ")
+                .withKeyValueSeparator(";dur=")
+                .split(headers.firstValue("Server-Timing").orElseThrow()),
+            Double::valueOf);
+    assertThat(ms).containsOnlyKeys("http", "turn", "gateway", "link", "owner", "total");
+    assertThat(ms.get("owner")).isPositive();
+    double all = ms.values().stream().mapToDouble(each -> each).sum();
+    assertThat(ms.get("total")).as("the whole is no less than its parts").isGreaterThan(all / 2);
   }
 
   private List<NodeConfig> startThreePeers() throws IOException {

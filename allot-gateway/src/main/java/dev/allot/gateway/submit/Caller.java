@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokenHash that of the token on which its jobs' tokens depend
  * @param sealed whether the task at a place came with sealed values, which prove its first sender
  * @param reruns whether the pool itself has read the tasks from their results
+ * @param times is told where the submission's time went
  */
 public record Caller(
     @Nullable Sender sender,
@@ -20,14 +21,15 @@ public record Caller(
     String visible,
     String tokenHash,
     IntPredicate sealed,
-    boolean reruns) {
+    boolean reruns,
+    @Nullable SubmitTimes times) {
   public static final Caller ADMIN = admin("");
 
   /** For a pool that checks no tokens, as a simulated one. */
   public static final Caller ANONYMOUS = ADMIN.narrowedTo(null, "");
 
   public static Caller admin(String tokenHash) {
-    return new Caller(Sender.ADMIN, true, "", tokenHash, _ -> false, false);
+    return new Caller(Sender.ADMIN, true, "", tokenHash, _ -> false, false, null);
   }
 
   public static Caller orAnonymous(@Nullable Caller caller) {
@@ -35,14 +37,18 @@ public record Caller(
   }
 
   public Caller narrowedTo(@Nullable Sender team, String subtree) {
-    return new Caller(team, false, subtree, tokenHash, sealed, reruns);
+    return new Caller(team, false, subtree, tokenHash, sealed, reruns, times);
   }
 
   public Caller withSealsAt(IntPredicate places) {
-    return new Caller(sender, admin, visible, tokenHash, places, reruns);
+    return new Caller(sender, admin, visible, tokenHash, places, reruns, times);
   }
 
   public Caller rerunning() {
-    return new Caller(sender, admin, visible, tokenHash, sealed, true);
+    return new Caller(sender, admin, visible, tokenHash, sealed, true, times);
+  }
+
+  public Caller timedBy(SubmitTimes watch) {
+    return new Caller(sender, admin, visible, tokenHash, sealed, reruns, watch);
   }
 }

@@ -136,6 +136,7 @@ public final class Submitter {
             (piece, error) -> fail(piece.items, Submission.Status.REFUSED, error, false));
     private final Resends resends = new Resends(context.loop(), this::worthResending);
     private final PieceWindow inFlight = new PieceWindow(this::later);
+    private final long beganAtMicros = context.loop().nowMicros();
     private final long firstOrigin = context.random().nextLong();
 
     private LaneTree lanes = router.view().poolConfig().lanes();
@@ -488,6 +489,7 @@ public final class Submitter {
 
     private void call(int shard, List<Item> items, List<NewTask> sent, int cost) {
       resends.sent();
+      long sentAtMicros = context.loop().nowMicros();
       rpc.call(
           shard,
           new Request.Submit(sent),
@@ -496,6 +498,12 @@ public final class Submitter {
           admissions -> {
             resends.answered();
             inFlight.answered(cost);
+            SubmitTimes times = caller.times();
+            if (times != null) {
+              long roundTripMicros = context.loop().nowMicros() - sentAtMicros;
+              times.answered(
+                  sentAtMicros - beganAtMicros, roundTripMicros, admissions.tookMicros());
+            }
             List<Item> moved = new ArrayList<>();
             for (int i = 0; i < items.size(); i++) {
               Admitted admitted = admissions.tasks().get(i);

@@ -33,7 +33,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -123,20 +122,21 @@ final class TaskRoutes {
     Sent sent = sentIn(request);
     TaskBatch batch = sent.batch();
     List<TaskRequest> tasks = batch.tasks();
-    var begun = new AtomicBoolean();
+    var timing = new ServerTiming(request);
     return files
         .requireStored(request, tasks)
         .thenCompose(_ -> files.withContents(request, batch))
         .thenCompose(named -> images.resolve(request, named))
         .thenCompose(
-            resolved ->
-                request
-                    .pool()
-                    .<List<Submission>>change(
-                        (api, reply) -> {
-                          begun.set(true);
-                          api.submit(resolved, sent.caller(), reply);
-                        }))
+            resolved -> {
+              timing.handedOver();
+              return request
+                  .pool()
+                  .<List<Submission>>change(
+                      (api, reply) -> {
+                        api.submit(resolved, sent.caller().timedBy(timing.begin()), reply);
+                      });
+            })
         .thenCompose(answers -> files.mendDuplicates(request, tasks, answers))
         .thenApply(
             answers -> {
@@ -147,9 +147,10 @@ final class TaskRoutes {
                   ? namingOwner(tasks.getFirst().lane(), answers)
                   : outcomes(answers);
             })
+        .thenApply(timing::addTo)
         .exceptionallyCompose(
             failure ->
-                begun.get() ? CompletableFuture.failedFuture(failure) : refuse(tasks, failure));
+                timing.begun() ? CompletableFuture.failedFuture(failure) : refuse(tasks, failure));
   }
 
   /** A bare 503 would leave the sender in doubt, as a proxy's does. */

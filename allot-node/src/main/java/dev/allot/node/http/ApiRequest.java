@@ -19,10 +19,16 @@ public final class ApiRequest {
   private final PoolCalls pool;
   private final Map<String, String> parameters;
   private final byte[] body;
+  private final long cameAtNanos;
   private final @Nullable String upgrade;
 
   ApiRequest(
-      PoolCalls pool, Map<String, String> parameters, byte[] body, @Nullable String upgrade) {
+      PoolCalls pool,
+      Map<String, String> parameters,
+      byte[] body,
+      @Nullable String upgrade,
+      long cameAtNanos) {
+    this.cameAtNanos = cameAtNanos;
     this.upgrade = upgrade;
     this.pool = pool;
     this.parameters = parameters;
@@ -32,6 +38,11 @@ public final class ApiRequest {
   /** The pool, as far as the request's token may use it. */
   public PoolCalls pool() {
     return pool;
+  }
+
+  /** Since its head was read. */
+  public long ageMicros() {
+    return (System.nanoTime() - cameAtNanos) / 1000;
   }
 
   public boolean asksToUpgradeTo(String protocol) {

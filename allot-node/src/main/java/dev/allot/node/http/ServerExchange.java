@@ -318,7 +318,8 @@ final class ServerExchange {
             pool.calledBy(connection::isActive),
             match.parameters(),
             Bytes.concat(body.toArray(byte[][]::new)),
-            head.headers().get(HttpHeaderNames.UPGRADE));
+            head.headers().get(HttpHeaderNames.UPGRADE),
+            startNanos);
     Executor parser = bodyBytes > SLOW_TO_PARSE_BYTES ? server.longWork() : Runnable::run;
     body.clear();
     var _ =
