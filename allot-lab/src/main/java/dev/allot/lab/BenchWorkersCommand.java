@@ -5,7 +5,6 @@ import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.command.operate.PeerCommand;
 import dev.allot.env.Address;
 import dev.allot.log.Log;
-import dev.allot.node.PoolKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,8 +16,26 @@ import picocli.CommandLine.Option;
     hidden = true,
     description = "Run many workers in this process, with real links, for tasks that only sleep.")
 public final class BenchWorkersCommand extends Subcommand {
-  @Option(names = "--key", paramLabel = "FILE", required = true, description = "The pool key.")
-  Path key;
+  @Option(
+      names = "--join-token",
+      paramLabel = "FILE",
+      required = true,
+      description = "A token from `allot token create NAME --worker`.")
+  Path token;
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      required = true,
+      description = "The pool's certificate, from `allot cert`.")
+  Path ca;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "Where they keep their certificates.")
+  Path data;
 
   @Option(
       names = "--listen",
@@ -65,7 +82,7 @@ public final class BenchWorkersCommand extends Subcommand {
       throw usage("--gap-ms and --slots must not be negative");
     }
     Log log = new Log(err()::println);
-    try (var fleet = new Fleet(PoolKey.load(key), join, log)) {
+    try (var fleet = new Fleet(token, ca, data, join, log)) {
       for (int i = 0; i < count; i++) {
         Address own = new Address(listen.host(), listen.port() + i);
         fleet.add(own, slots.get(i % slots.size()), zones.get(i % zones.size()));

@@ -11,9 +11,7 @@ import dev.allot.node.desk.OwnCredential;
 import dev.allot.node.http.HttpServer;
 import dev.allot.node.http.Tokens;
 import dev.allot.node.tls.PeerTls;
-import dev.allot.peer.Peer;
 import dev.allot.view.Member;
-import dev.allot.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -66,15 +64,7 @@ record TokenWorker(OwnCredential credential, NodeConfig.Joining options) impleme
   @Override
   public void serve(Started node) throws IOException {
     NodeConfig config = node.config();
-    Peer peer = node.peer();
-    Runnable followView =
-        () -> {
-          View view = peer.view();
-          if (view != null && peer.ready()) {
-            credential.follow(view, peer.dateMs());
-          }
-        };
-    node.loop().execute(() -> node.loop().closeEveryTurnWith(followView));
+    node.loop().execute(() -> node.loop().closeEveryTurnWith(() -> credential.follow(node.peer())));
     credential.keepRenewed(node.departure()::expel);
     var files =
         new WorkerFiles(

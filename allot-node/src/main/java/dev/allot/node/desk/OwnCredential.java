@@ -17,6 +17,7 @@ import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
 import dev.allot.node.tls.RefusedWorkerException;
 import dev.allot.node.tls.WorkerGrant;
+import dev.allot.peer.Peer;
 import dev.allot.view.JoinTerms;
 import dev.allot.view.View;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -220,10 +221,14 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
             () -> review(onRevoked), LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Call it on the loop, while this worker is a member that is in touch. */
-  public void follow(View view, long poolDateMs) {
+  /** Call it often on the loop. */
+  public void follow(Peer peer) {
+    View view = peer.view();
+    if (view == null || !peer.ready()) {
+      return;
+    }
     inTouchAtMs = nowMs();
-    dateMs = poolDateMs;
+    dateMs = peer.dateMs();
     desks.follow(view);
     List<String> keys = view.poolConfig().wrappedKeysOrNone();
     if (wrappedKeys != null && !wrappedKeys.equals(keys)) {
