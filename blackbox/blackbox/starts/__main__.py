@@ -25,9 +25,10 @@ from pathlib import Path
 from blackbox.starts import figures, habits, phases, pollers
 from blackbox.starts.habits import Outcome
 from blackbox.starts.plain import PlainClient, Site
-from blackbox.starts.team import Membership, Team
+from blackbox.starts.team import Membership, Start, Team
 
 BACKLOGS = [f"backlog-{number}" for number in range(1, 13)]
+BACKLOG_PROCESSES = 60
 SILENT = "silent"
 POLLING = "polling"
 TRICKLES_OF_A_KIND = 3
@@ -59,15 +60,26 @@ def arguments() -> argparse.Namespace:
     add("--pollers", type=int, default=1000, help="that team's clients; default 1000")
     add("--phases", action="store_true", help="go through " + ", ".join(phases.DAY))
     add("--scale", type=float, default=1, help="multiplies the lengths of phases and long tasks")
+    add(
+        "--lasts",
+        nargs="+",
+        action="extend",
+        default=[],
+        metavar="PHASE=SECONDS",
+        help="0 skips a phase",
+    )
+    add("--teams", type=int, default=60, help="the backlogged teams of --phases; default 60")
     add("--at", nargs=2, action="append", default=[], metavar=("PHASE", "COMMAND"))
     add("--save", type=Path, metavar="FILE", help="write every task's times, as JSON")
     add("--read", type=Path, metavar="FILE", help="report on a saved run, and run nothing")
     options = parser.parse_args()
+    options.lasts = {name: int(s) for name, _, s in (x.partition("=") for x in options.lasts)}
     if options.phases:
         options.jobs_at = []
-        options.seconds = options.scale * sum(seconds for seconds, _ in phases.DAY.values())
-    if any(not options.phases or name not in phases.DAY for name, _ in options.at):
-        parser.error("--at needs --phases, and the name of one of them")
+        options.seconds = phases.timetable(0, options.scale, options.lasts)["rapid"].until
+    named = [*options.lasts, *(name for name, _ in options.at)]
+    if any(not options.phases or name not in phases.DAY for name in named):
+        parser.error("--at and --lasts need --phases, and the name of one of them")
     if not options.read and len(options.urls) <= len(options.jobs_at):
         parser.error("give a URL for each job, and at least one more")
     return options
@@ -91,14 +103,14 @@ def run(options: argparse.Namespace) -> int:
     slots = sum(peer["slots"] for peer in peers)
     job_size = options.job or slots // 5
     trickles = {f"{via}-{n + 1}": via for via in options.via for n in range(TRICKLES_OF_A_KIND)}
-    backlogs = phases.weights() if options.phases else dict.fromkeys(BACKLOGS, 1.0)
+    backlogs = phases.weights(options.teams) if options.phases else dict.fromkeys(BACKLOGS, 1.0)
     modest = dict.fromkeys(trickles, phases.TRICKLE_WEIGHT if options.phases else 1.0)
     tokens = make_teams(admin, backlogs | modest | {POLLING: 1.0}, job_size / slots)
 
     began = time.time()
     until = began + options.seconds
     print(f"{len(peers)} peers, {slots} slots; second 0 is Unix time {began:.1f}", flush=True)
-    day = phases.timetable(began, options.scale) if options.phases else {}
+    day = phases.timetable(began, options.scale, options.lasts) if options.phases else {}
     for phase in day.values():
         print(f"{phase.name} begins at second {phase.since - began:.0f}", flush=True)
     plans: dict[str, Callable[[Team], None]] = {}
@@ -125,29 +137,27 @@ def run(options: argparse.Namespace) -> int:
     )
 
     host = socket.gethostbyname(options.report_host)
-    with ProcessPoolExecutor(len(plans)) as processes:
-        playing = [
-            processes.submit(
-                habits.play,
-                Membership(
-                    site,
-                    lane,
-                    tokens[lane],
-                    host,
-                    not options.sleep,
-                    trickles.get(lane) != "jobless",
-                ),
-                habit,
-                until,
-                cancel=lane in backlogs or (lane == SILENT and options.job_ms > 60_000),
-            )
-            for lane, habit in plans.items()
-        ]
+    parts = {
+        lane: habits.Part(
+            Membership(
+                site, lane, tokens[lane], host, not options.sleep, trickles.get(lane) != "jobless"
+            ),
+            habit,
+            cancels=lane in backlogs or (lane == SILENT and options.job_ms > 60_000),
+        )
+        for lane, habit in plans.items()
+    }
+    bulk = [parts.pop(lane) for lane in backlogs]
+    groups = [bulk[first::BACKLOG_PROCESSES] for first in range(min(len(bulk), BACKLOG_PROCESSES))]
+    groups += [[part] for part in parts.values()]
+    with ProcessPoolExecutor(len(groups)) as processes:
+        playing = [processes.submit(habits.play, group, until) for group in groups]
         wrong: list[str] = []
-        faults = [phases.run_at(day[name], command, wrong) for name, command in options.at]
+        due = [(name, command) for name, command in options.at if options.lasts.get(name) != 0]
+        faults = [phases.run_at(day[name], command, wrong) for name, command in due]
         habits.sleep_until(began + options.seconds / 2)
         trips = round_trips_s(site)
-        outcomes = [team.result() for team in playing]
+        outcomes = [team for group in playing for team in group.result()]
     for fault in faults:
         fault.join()
 
@@ -197,7 +207,8 @@ def ledger_faults(admin: PlainClient) -> list[str]:
 def report(options: argparse.Namespace, outcomes: list[Outcome], began: float) -> list[str]:
     """Returns what is wrong with the shares."""
     if options.phases and not options.window:
-        return report_day(phases.timetable(began, options.scale), outcomes)
+        day = phases.timetable(began, options.scale, options.lasts)
+        return report_day(day, phases.weights(options.teams), outcomes)
     for window in options.window or [f"60-{options.seconds}"]:
         first, last = (began + float(second) for second in window.split("-"))
         for via in options.via:
@@ -215,12 +226,13 @@ def report(options: argparse.Namespace, outcomes: list[Outcome], began: float) -
     return []
 
 
-def report_day(day: dict[str, phases.Phase], outcomes: list[Outcome]) -> list[str]:
-    weights = phases.weights()
-
-    def shares(since: float, until: float) -> tuple[str, float]:
+def report_day(
+    day: dict[str, phases.Phase], weights: dict[str, float], outcomes: list[Outcome]
+) -> list[str]:
+    def shares(since: float, until: float, *, at_end: bool = False) -> tuple[str, float]:
+        credit = slots_completed if at_end else figures.slots_held
         slots = {
-            team.lane: figures.slots_held(team.starts, since, until)
+            team.lane: credit(team.starts, since, until)
             for team in outcomes
             if team.lane in weights
         }
@@ -228,7 +240,7 @@ def report_day(day: dict[str, phases.Phase], outcomes: list[Outcome]) -> list[st
         worst = "none is due enough to judge" if error is None else f"the worst is {error:.1%} off"
         return f"backlogs hold {sum(slots.values()):.0f} slots, and {worst}", error or 0
 
-    for phase in day.values():
+    for phase in (phase for phase in day.values() if phase.until > phase.since):
         lanes = [
             [start for start in team.starts if phase.since <= start.sent < phase.until]
             for team in outcomes
@@ -244,11 +256,23 @@ def report_day(day: dict[str, phases.Phase], outcomes: list[Outcome]) -> list[st
         print("  slow starts:", figures.slow_stages(start for lane in lanes for start in lane))
         rate = starts / (phase.until - phase.since)
         print(f"  {rate:.0f} starts a second; {shares(phase.since, phase.until)[0]}")
-    since, until = day["steady"].since, day["rapid"].until
-    words, error = shares(since, until)
-    print(f"from steady on, {words}")
-    unfair = until - since >= phases.JUDGED_FROM_S and error > phases.MOST_SHARE_ERROR
-    return [f"a team is {error:.1%} off its share"] if unfair else []
+    surge, steady, end = day["surge"].since, day["steady"].since, day["rapid"].until
+    unfair = []
+    for since, until in (surge, min(end, surge + phases.JUDGED_FROM_S)), (steady, end):
+        words, error = shares(since, until)
+        span = (
+            f"in the {until - since:.0f} s from the {'surge' if since == surge else 'steady phase'}"
+        )
+        print(f"{span}, {words}")
+        print(f"  with tasks credited as they end, {shares(since, until, at_end=True)[0]}")
+        if round(until - since) >= phases.JUDGED_FROM_S and error > phases.MOST_SHARE_ERROR:
+            unfair.append(f"a team is {error:.1%} off its share {span}")
+    return unfair
+
+
+def slots_completed(starts: list[Start], since: float, until: float) -> float:
+    charges_ms = (start.charged_ms for start in starts if since <= start.ran_until < until)
+    return sum(charges_ms) / 1000 / (until - since)
 
 
 if __name__ == "__main__":

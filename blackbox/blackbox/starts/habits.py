@@ -1,4 +1,4 @@
-"""How each kind of team sends its tasks. Each runs in a process of its own."""
+"""How each kind of team sends its tasks. Up to sixty backlogs have a process each, as do all others."""
 
 import math
 import random
@@ -38,13 +38,24 @@ class Outcome:
         return Outcome(saved["lane"], [Start(**start) for start in saved["starts"]], saved["wrong"])
 
 
-def play(given: Membership, habit: Callable[[Team], None], until: float, cancel: bool) -> Outcome:
+@dataclass(frozen=True)
+class Part:
+    given: Membership
+    habit: Callable[[Team], None]
+    cancels: bool
+
+
+def play(parts: list[Part], until: float) -> list[Outcome]:
+    def play_one(part: Part) -> Outcome:
+        team = Team(part.given)
+        part.habit(team)
+        sleep_until(until)
+        wrong = team.wrong_answers(cancel=part.cancels)
+        return Outcome(part.given.lane, list(team.starts.values()), wrong)
+
     random.seed()
-    team = Team(given)
-    habit(team)
-    sleep_until(until)
-    wrong = team.wrong_answers(cancel=cancel)
-    return Outcome(given.lane, list(team.starts.values()), wrong)
+    with ThreadPoolExecutor(len(parts)) as threads:
+        return list(threads.map(play_one, parts))
 
 
 def backlog(

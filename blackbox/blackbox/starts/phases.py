@@ -1,11 +1,10 @@
-"""The phases of a site's day, for sixty teams whose weights follow Zipf's law."""
+"""The phases of a site's day, for teams whose weights follow Zipf's law."""
 
 import subprocess
 import threading
 import time
 from dataclasses import dataclass
 
-TEAMS = 60
 ARRIVE_OVER_S = 8
 # The pool promises shares over ten minutes.
 JUDGED_FROM_S = 600
@@ -39,16 +38,16 @@ class Phase:
     target_ms: int | None
 
 
-def timetable(began: float, scale: float) -> dict[str, Phase]:
+def timetable(began: float, scale: float, lasts: dict[str, int]) -> dict[str, Phase]:
     phases = {}
     for name, (seconds, target_ms) in DAY.items():
-        phases[name] = Phase(name, began, began + scale * seconds, target_ms)
+        phases[name] = Phase(name, began, began + lasts.get(name, scale * seconds), target_ms)
         began = phases[name].until
     return phases
 
 
-def weights() -> dict[str, float]:
-    return {f"backlog-{rank}": round(12 / rank, 3) for rank in range(1, TEAMS + 1)}
+def weights(teams: int) -> dict[str, float]:
+    return {f"backlog-{rank}": round(12 / rank, 4) for rank in range(1, teams + 1)}
 
 
 def lengths_ms(brief_since: float, scale: float) -> tuple[float, float]:
