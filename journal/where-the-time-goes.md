@@ -156,3 +156,9 @@ The simulator had predicted 1.2 times the slots and two shares for a first comer
 3. **The protocol thread is half busy at any load,** and a start passes it six times or more. Its profile is flat: sockets and TLS take 20 to 25%, the codec about 8%, the gate for workers 5%, and rehearsed reads 4%. It is 26% busy at 120 starts a second, so most of that is the cost of waking with cold caches for one small message.
 4. **A peer that takes several shards back opens them in one turn,** which took 70 to 180 ms, and is then taken for silent. Two fifths of that was rebuilding the ring for each shard, which is gone. The rest should be spread over turns.
 5. **A job costs a start two more round trips and a commit,** which was 2 to 10 ms at the median.
+
+## The seventh question
+
+How much of the wait belongs to the stable peers, and how much to workers that had a 64th of a machine? And what does each change to the stable peers gain by itself? On one machine, nine stable peers and their clients take each other's cores, and a hop costs nothing.
+
+The smallest cluster has nine stable peers of four cores in three zones, six such machines with 665 hollow workers each, three with one real worker each, and one for the clients. A hollow worker, from `allot bench-workers`, has the real protocol, links and certificate, and acts out its commands. Each build runs a short day of `blackbox/starts`.

@@ -1,4 +1,4 @@
-"""How each kind of team sends its tasks. Up to sixty backlogs have a process each, as do all others."""
+"""How each kind of team sends its tasks. Only backlogs share a process."""
 
 import math
 import random
