@@ -8,6 +8,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public interface Message {
+  /** Whether a lane under its share may be waiting for it, so that its link should go first. */
+  default boolean urgent() {
+    return false;
+  }
+
   /** Demand and ledger gossip, which a workload's {@code gossip_lag} delays. */
   interface Gossip extends Message {}
 

@@ -47,8 +47,12 @@ public interface Network {
     /** From a peer that has shown the pool key. */
     void receive(Envelope envelope);
 
-    /** From a worker, which may say anything. */
-    default void receive(Envelope envelope, Credential sender) {}
+    /**
+     * From a worker, which may say anything.
+     *
+     * @param wellFormed as {@code WellFormed} finds it, which the network may ask on another thread
+     */
+    default void receive(Envelope envelope, Credential sender, boolean wellFormed) {}
 
     /** What this peer shows in its handshakes now. Null for the pool key. */
     default @Nullable Credential credential() {

@@ -6,7 +6,12 @@ import dev.allot.env.PeerId;
 /** The messages of routing. */
 public sealed interface RoutingMessage extends Message {
   /** A message on its way through a home, or around a broken link. */
-  record Relay(PeerId from, PeerId to, int hops, Message body) implements RoutingMessage {}
+  record Relay(PeerId from, PeerId to, int hops, Message body) implements RoutingMessage {
+    @Override
+    public boolean urgent() {
+      return body.urgent();
+    }
+  }
 
   /** Asks whether the link on which it comes works both ways. */
   record Ping() implements RoutingMessage {}

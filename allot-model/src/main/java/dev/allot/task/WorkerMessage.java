@@ -20,7 +20,16 @@ public sealed interface WorkerMessage extends Message {
       List<Check> checks,
       List<Renewal> renewals,
       List<Decisive> results)
-      implements WorkerMessage {}
+      implements WorkerMessage {
+    @Override
+    public boolean urgent() {
+      return anyIsModest(assignments);
+    }
+  }
+
+  private static boolean anyIsModest(List<Assignment> assignments) {
+    return assignments.stream().anyMatch(each -> each.standing().modest());
+  }
 
   /** The attempt whose outcome is its task's result. */
   record Decisive(TaskRef task, int attempt) {}
@@ -29,7 +38,12 @@ public sealed interface WorkerMessage extends Message {
    * Tells of claims that are not committed yet, and that the worker has not asked for. It answers
    * with {@link OwnerMessage.Noticed}, and may prepare the commands, but starts nothing.
    */
-  record Notice(int shard, long upToClaim, List<Assignment> commands) implements WorkerMessage {}
+  record Notice(int shard, long upToClaim, List<Assignment> commands) implements WorkerMessage {
+    @Override
+    public boolean urgent() {
+      return commands.isEmpty() || anyIsModest(commands);
+    }
+  }
 
   /**
    * Asks whether the worker has a claim, whose assignment may have been lost or which is parked, or
@@ -72,7 +86,12 @@ public sealed interface WorkerMessage extends Message {
   }
 
   /** Asks what it would take to start such a task. The answer binds nobody. */
-  record AskPrice(long round, Bid bid) implements WorkerMessage {}
+  record AskPrice(long round, Bid bid) implements WorkerMessage {
+    @Override
+    public boolean urgent() {
+      return true;
+    }
+  }
 
   /** Asks it to keep what comes free for such a task, for a second; or to stop that. */
   record Reserve(Bid bid, boolean keep) implements WorkerMessage {}

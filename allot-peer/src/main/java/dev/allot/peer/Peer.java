@@ -240,8 +240,8 @@ public final class Peer implements Network.Listener {
   }
 
   @Override
-  public void receive(Envelope envelope, Credential sender) {
-    Message believed = present.gate.check(sender, envelope);
+  public void receive(Envelope envelope, Credential sender, boolean wellFormed) {
+    Message believed = present.gate.check(sender, envelope, wellFormed);
     if (believed != null) {
       present.receive(new Envelope(envelope.from(), envelope.to(), believed, envelope.pool()));
     }

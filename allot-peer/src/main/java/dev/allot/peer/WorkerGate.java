@@ -6,7 +6,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.allot.api.FileRules;
 import dev.allot.api.Step;
-import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Credential;
@@ -100,8 +99,8 @@ final class WorkerGate {
   }
 
   /** Returns as much of the message as is believed, or null. */
-  @Nullable Message check(Credential holder, Envelope envelope) {
-    if (!WellFormed.is(envelope)) {
+  @Nullable Message check(Credential holder, Envelope envelope, boolean wellFormed) {
+    if (!wellFormed) {
       refusals.note(envelope);
       return null;
     }

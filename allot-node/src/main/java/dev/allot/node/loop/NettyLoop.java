@@ -23,10 +23,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 
 /**
- * The protocol's thread, which also reads and writes the links to other peers, so that a message
- * crosses no other thread.
+ * The protocol's thread, which also reads and writes the links to stable peers, so that their
+ * messages cross no other thread.
  *
  * <p>A turn is: ready sockets, then handed-over work and due timers, then the end-of-turn actions,
  * then the turn's closers, which flush the links. Sockets come first, so after a pause the peer
@@ -38,11 +39,12 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
 
   private static final Path SCHEDULER_COUNTS = Path.of("/proc/thread-self/schedstat");
 
-  private final EventLoopGroup group = Threads.eventLoop("protocol");
-  private final SingleThreadEventLoop thread = (SingleThreadEventLoop) group.next();
+  private final EventLoopGroup group;
+  private final SingleThreadEventLoop thread;
   private final long originNanos = System.nanoTime();
   private final Deque<Runnable> endOfTurn = new ArrayDeque<>();
   private final List<Runnable> closers = new ArrayList<>();
+  private final List<LongConsumer> beforeTimers = new ArrayList<>();
   private final BulkLine bulk = new BulkLine(this, this::nowMicros);
   private final Consumer<Throwable> onFailure;
   private boolean turnOpen;
@@ -54,6 +56,12 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
 
   /** After an action throws, {@code onFailure} is told and no other action ever runs. */
   public NettyLoop(Consumer<Throwable> onFailure) {
+    this("protocol", onFailure);
+  }
+
+  public NettyLoop(String name, Consumer<Throwable> onFailure) {
+    this.group = Threads.eventLoop(name);
+    this.thread = (SingleThreadEventLoop) group.next();
     this.onFailure = onFailure;
   }
 
@@ -110,8 +118,17 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
 
   @Override
   public Timer afterMicros(long delayMicros, Runnable action) {
-    Future<?> timer = thread.schedule(() -> run(action), delayMicros, TimeUnit.MICROSECONDS);
-    return () -> timer.cancel(false);
+    return new Alarm(delayMicros, action);
+  }
+
+  /** The action is told how late the timer is, and may still cancel it. Call it on the loop. */
+  public void beforeEveryTimer(LongConsumer action) {
+    beforeTimers.add(action);
+  }
+
+  /** Call it in a turn. */
+  public long microsOfThisTurn() {
+    return nowMicros() - turnOpenedMicros;
   }
 
   @Override
@@ -187,9 +204,18 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
     try {
       action.run();
     } catch (Throwable failure) {
-      stopped = true;
-      onFailure.accept(failure);
+      fail(failure);
     }
+  }
+
+  /** Ends the loop's actions as if one had thrown. Any thread may call it. */
+  public void fail(Throwable failure) {
+    stopped = true;
+    onFailure.accept(failure);
+  }
+
+  public boolean stopped() {
+    return stopped;
   }
 
   /** Lets the action at hand finish, and runs no other. Sockets stay open until {@link #close}. */
@@ -202,5 +228,33 @@ public final class NettyLoop implements Loop, Executor, AutoCloseable {
   public void close() {
     stopped = true;
     Threads.stop(group);
+  }
+
+  private final class Alarm implements Timer {
+    private final long dueMicros;
+    private final Runnable action;
+    private final Future<?> scheduled;
+    private boolean cancelled;
+
+    Alarm(long delayMicros, Runnable action) {
+      this.dueMicros = nowMicros() + delayMicros;
+      this.action = action;
+      this.scheduled = thread.schedule(() -> run(this::ring), delayMicros, TimeUnit.MICROSECONDS);
+    }
+
+    private void ring() {
+      for (LongConsumer first : beforeTimers) {
+        first.accept(nowMicros() - dueMicros);
+      }
+      if (!cancelled && !stopped) {
+        action.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      scheduled.cancel(false);
+    }
   }
 }

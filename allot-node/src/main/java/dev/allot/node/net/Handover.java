@@ -8,6 +8,7 @@ import dev.allot.node.tls.RefusedWorkerException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
@@ -17,10 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Waits behind TLS on the handshake thread, and moves the socket to the protocol loop once it is
- * secure. A handshake takes milliseconds, which no message should wait for.
+ * Waits behind TLS on the handshake thread, and moves the socket to the thread that will carry it
+ * once it is secure. A handshake takes milliseconds, which no message should wait for.
  */
 final class Handover extends ChannelInboundHandlerAdapter {
   /** See {@link PeerTls#identify}. */
@@ -28,28 +30,31 @@ final class Handover extends ChannelInboundHandlerAdapter {
     void identify(Channel channel) throws CertificateException;
   }
 
-  private final NettyLoop destination;
+  /** Where a secure socket goes, and what reads it there. */
+  record Destination(EventLoop thread, Supplier<PeerConnection> newConnection) {}
+
+  private final NettyLoop loop;
   private final Identifier identifier;
   private final StreamLinks streams;
   private final PeerId self;
-  private final Function<Channel, PeerConnection> newConnection;
+  private final Function<Channel, Destination> destinations;
   private final Consumer<Throwable> onFailure;
   private final List<Object> early = new ArrayList<>();
   private boolean settled;
 
-  /** Exactly one of the two functions is called, on the destination, unless it is a stream. */
+  /** Unless it is a stream, either its connection is made or the loop is told of a failure. */
   Handover(
-      NettyLoop destination,
+      NettyLoop loop,
       StreamLinks streams,
       Identifier identifier,
       PeerId self,
-      Function<Channel, PeerConnection> newConnection,
+      Function<Channel, Destination> destinations,
       Consumer<Throwable> onFailure) {
-    this.destination = destination;
+    this.loop = loop;
     this.streams = streams;
     this.identifier = identifier;
     this.self = self;
-    this.newConnection = newConnection;
+    this.destinations = destinations;
     this.onFailure = onFailure;
   }
 
@@ -118,13 +123,14 @@ final class Handover extends ChannelInboundHandlerAdapter {
   }
 
   private void move(ChannelHandlerContext context) {
+    Destination destination = destinations.apply(context.channel());
     destination
-        .eventLoop()
+        .thread()
         .register(context.channel())
         .addListener(
             moved -> {
               if (moved.isSuccess() && context.channel().isActive()) {
-                context.pipeline().addLast(newConnection.apply(context.channel()));
+                context.pipeline().addLast(destination.newConnection().get());
                 early.forEach(context::fireChannelRead);
                 context.pipeline().remove(this);
               } else {
@@ -136,6 +142,6 @@ final class Handover extends ChannelInboundHandlerAdapter {
   private void fail(ChannelHandlerContext context, Throwable cause) {
     early.forEach(ReferenceCountUtil::release);
     var _ = context.close();
-    destination.execute(() -> onFailure.accept(cause));
+    loop.execute(() -> onFailure.accept(cause));
   }
 }

@@ -5,6 +5,7 @@ import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,8 @@ final class Link {
   private final Contact far;
   private @Nullable PeerConnection connection;
   private @Nullable ByteBuf unsent;
-  private long queuedBytes;
+  private boolean urgent;
+  private final AtomicLong queuedBytes = new AtomicLong();
   private boolean dialling;
   private long nextDialMs;
   private long retryMs;
@@ -55,7 +57,7 @@ final class Link {
   }
 
   long queuedBytes() {
-    return queuedBytes;
+    return queuedBytes.get();
   }
 
   /** Whether it was written often in the last tick. */
@@ -64,14 +66,15 @@ final class Link {
   }
 
   boolean full() {
-    return queuedBytes >= limits.linkQueueBytes();
+    return queuedBytes() >= limits.linkQueueBytes();
   }
 
   boolean uses(PeerConnection candidate) {
     return candidate.equals(connection);
   }
 
-  void send(byte[] frame) {
+  void send(byte[] frame, boolean isUrgent) {
+    urgent |= isUrgent;
     append(Integer.BYTES + frame.length).writeInt(frame.length).writeBytes(frame);
     open();
   }
@@ -92,8 +95,9 @@ final class Link {
     return unsent;
   }
 
+  /** The socket's thread calls it too. */
   private void count(long bytes) {
-    queuedBytes += bytes;
+    queuedBytes.addAndGet(bytes);
     network.countQueued(bytes);
   }
 
@@ -107,7 +111,8 @@ final class Link {
     unsent = null;
     ticksSinceWrite = 0;
     writesInTick++;
-    connection.send(frames).addListener(_ -> count(-bytes));
+    connection.send(frames, urgent, () -> count(-bytes));
+    urgent = false;
     return bytes;
   }
 
@@ -203,7 +208,7 @@ final class Link {
       return false;
     }
     if (connection != null) {
-      connection.close(null);
+      connection.close();
     }
     dropUnsent();
     return true;

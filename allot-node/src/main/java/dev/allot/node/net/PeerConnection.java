@@ -8,13 +8,12 @@ import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
 import dev.allot.env.Credential;
+import dev.allot.env.Envelope;
 import dev.allot.env.Network;
-import dev.allot.env.PacketLoss;
 import dev.allot.env.PeerId;
 import dev.allot.node.tls.PeerTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.net.ProtocolException;
@@ -25,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * One socket to a peer, above TLS. Each side opens with its {@link Hello}, and a frame with the
  * address at which it listens. After that a frame is a 32-bit length and an envelope, or one of two
  * bare markers in the length's place.
+ *
+ * <p>Netty calls it on the socket's thread, and all others call it on the protocol's loop. Where
+ * those differ, its {@link Carrier} joins them.
  */
 final class PeerConnection extends ByteToMessageDecoder {
   /** Says "I hear you" when there is nothing else to say. */
@@ -35,26 +37,46 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private static final int ACK_AFTER_TICKS = 2;
 
-  /** What a connection tells its owner. */
+  /** What a connection tells its owner, on the loop. */
   interface Events {
+    void opened(PeerConnection connection);
+
     void greeted(PeerConnection connection, Contact far);
 
-    /** Whether there is memory for a frame of this size. If not, it is passed over. */
-    boolean hasRoomFor(PeerConnection connection, int bytes);
-
-    /** The bytes that frames hold while they arrive have changed by so many. */
-    void countArriving(int bytes);
-
-    void received(PeerConnection connection, byte[] frame);
+    /** Only a worker's envelope is checked for whether it is well formed. */
+    void received(PeerConnection connection, Envelope envelope, boolean wellFormed);
 
     /** The cause is null after an orderly close. */
     void closed(PeerConnection connection, @Nullable Throwable cause);
   }
 
+  /** What all connections share. They call it on their sockets' threads. */
+  interface Commons {
+    Envelope decode(byte[] frame);
+
+    /** Takes the memory that a frame holds while it arrives. Without that, it is passed over. */
+    boolean takeRoom(PeerConnection connection, int bytes);
+
+    void freeRoom(int bytes);
+
+    void countPackets(PeerConnection connection, int sent, int lost);
+
+    /** See {@link PeerTls#isOutdated}. */
+    boolean isOutdated(Channel channel);
+  }
+
   private final Channel channel;
+  private final Carrier carrier;
   private final Events events;
+  private final Commons commons;
   private final Address self;
   private final @Nullable Contact dialled;
+  private final @Nullable Credential credential;
+  private volatile boolean tickWaits;
+  private volatile boolean outdated;
+  private volatile int ticksSinceData;
+
+  // These are for the socket's thread.
   private byte @Nullable [] frame;
   private final TcpCounts packets = new TcpCounts();
   private boolean sentSinceCount;
@@ -62,18 +84,28 @@ final class PeerConnection extends ByteToMessageDecoder {
   private int bytesToSkip;
   private @Nullable PeerId farId;
   private boolean greeted;
-
-  private boolean closed;
+  private boolean shut;
   private boolean owesAck;
   private boolean awaitsAnswer;
   private int ticksOwing;
   private int ticksUnanswered;
-  private int ticksSinceData;
+
+  // These are for the loop.
+  private boolean closed;
   private int ageTicks;
   private int ticksOutdated;
 
-  PeerConnection(Channel channel, Events events, Address self, @Nullable Contact dialled) {
+  PeerConnection(
+      Channel channel,
+      Carrier carrier,
+      Events events,
+      Commons commons,
+      Address self,
+      @Nullable Contact dialled) {
     this.channel = channel;
+    this.carrier = carrier;
+    this.commons = commons;
+    this.credential = PeerTls.credentialOf(channel);
     this.events = events;
     this.self = self;
     this.dialled = dialled;
@@ -88,21 +120,18 @@ final class PeerConnection extends ByteToMessageDecoder {
     return dialled == null ? Sockets.caller(channel) : dialled.address().toString();
   }
 
-  Channel channel() {
-    return channel;
-  }
-
   /** Null if the other end has the pool key. */
   @Nullable Credential credential() {
-    return PeerTls.credentialOf(channel);
+    return credential;
   }
 
   int ageTicks() {
     return ageTicks;
   }
 
-  int ticksUnanswered() {
-    return ticksUnanswered;
+  /** As its socket's last tick found it. */
+  boolean outdated() {
+    return outdated;
   }
 
   int ticksSinceData() {
@@ -114,42 +143,75 @@ final class PeerConnection extends ByteToMessageDecoder {
     return ++ticksOutdated;
   }
 
-  /** Sends whole frames. The future ends when the kernel has them, or never will. */
-  ChannelFuture send(ByteBuf frames) {
-    sentSinceCount = true;
-    awaitsAnswer = true;
-    owesAck = false;
-    ticksOwing = 0;
-    return channel.writeAndFlush(frames);
+  /** Sends whole frames. The action runs, on any thread, when the kernel has them or never will. */
+  void send(ByteBuf frames, boolean urgent, Runnable onGone) {
+    carrier.toSocket(
+        () -> {
+          sentSinceCount = true;
+          awaitsAnswer = true;
+          owesAck = false;
+          ticksOwing = 0;
+          channel.write(frames).addListener(_ -> onGone.run());
+        },
+        urgent);
   }
 
-  void countPackets(PacketLoss into, long nowMs) {
+  /** Ticks that the socket's thread is too late for are left out, as it has read nothing either. */
+  void passTick(int silentTicks) {
+    ageTicks++;
+    if (!tickWaits) {
+      tickWaits = true;
+      carrier.toSocket(() -> tick(silentTicks), false);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
+  private void tick(int silentTicks) {
+    tickWaits = false;
+    if (shut) {
+      return;
+    }
+    ticksSinceData++;
+    outdated = commons.isOutdated(channel);
     if (sentSinceCount && channel.isActive()) {
       sentSinceCount = false;
-      packets.read(channel, into, nowMs);
+      packets.read(channel, (sent, lost) -> commons.countPackets(this, sent, lost));
     }
-  }
-
-  void tick() {
-    ageTicks++;
-    ticksSinceData++;
-    if (awaitsAnswer) {
-      ticksUnanswered++;
-    }
-    if (greeted && owesAck && ++ticksOwing >= ACK_AFTER_TICKS) {
+    if (awaitsAnswer && ++ticksUnanswered > silentTicks) {
+      end(null);
+    } else if (greeted && owesAck && ++ticksOwing >= ACK_AFTER_TICKS) {
       owesAck = false;
       ticksOwing = 0;
       write(channel.alloc().buffer().writeInt(ACK));
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
-  void close(@Nullable Throwable cause) {
+  /** What has been sent still leaves, but nothing more is heard. */
+  void close() {
+    report(null);
+    carrier.toSocket(this::shut, false);
+  }
+
+  private void report(@Nullable Throwable cause) {
     if (!closed) {
       closed = true;
-      endFrame();
       events.closed(this, cause);
-      channel.close();
+    }
+  }
+
+  /** The loop first hears what came before. */
+  private void end(@Nullable Throwable cause) {
+    if (!shut) {
+      carrier.toLoop(() -> report(cause), 0);
+      shut();
+    }
+  }
+
+  private void shut() {
+    if (!shut) {
+      shut = true;
+      endFrame();
+      var _ = channel.flush().close();
     }
   }
 
@@ -160,6 +222,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    carrier.toLoop(() -> events.opened(this), 0);
     byte[] body = Codec.PLAIN.encode(self);
     write(channel.alloc().buffer().writeInt(body.length).writeBytes(body));
   }
@@ -169,7 +232,7 @@ final class PeerConnection extends ByteToMessageDecoder {
       throws ProtocolException {
     awaitsAnswer = false;
     ticksUnanswered = 0;
-    if (closed) {
+    if (shut) {
       in.skipBytes(in.readableBytes());
     } else if (frame != null) {
       fill(frame, in);
@@ -194,8 +257,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     if (length == KEEP) {
       return;
     }
-    if (events.hasRoomFor(this, length)) {
-      events.countArriving(length);
+    if (commons.takeRoom(this, length)) {
       frame = new byte[length];
       filled = 0;
     } else {
@@ -212,7 +274,7 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private void endFrame() {
     if (frame != null) {
-      events.countArriving(-frame.length);
+      commons.freeRoom(frame.length);
       frame = null;
     }
   }
@@ -228,15 +290,34 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
     endFrame();
     if (greeted) {
-      events.received(this, begun);
+      Envelope envelope = commons.decode(begun);
+      boolean wellFormed = credential == null || WellFormed.is(envelope);
+      tell(() -> events.received(this, envelope, wellFormed), begun.length);
     } else {
       greeted = true;
       Address address = Codec.PLAIN.decode(begun, Address.class);
       checkArgument(
           WellFormed.is(address) && address.port() >= 0 && address.port() <= Character.MAX_VALUE,
           "it gave no address");
-      events.greeted(this, new Contact(requireNonNull(farId), address));
+      var far = new Contact(requireNonNull(farId), address);
+      tell(() -> events.greeted(this, far), begun.length);
     }
+  }
+
+  private void tell(Runnable event, int bytes) {
+    carrier.toLoop(
+        () -> {
+          if (!closed) {
+            event.run();
+          }
+        },
+        bytes);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    super.channelReadComplete(context);
+    carrier.readEnded();
   }
 
   /** Part of a frame counts too: a big one on a slow network is not silence. */
@@ -247,12 +328,12 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    close(cause);
+    end(cause);
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
-    close(null);
+    end(null);
   }
 }

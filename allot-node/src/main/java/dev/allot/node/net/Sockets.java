@@ -89,7 +89,7 @@ public final class Sockets {
 
   /** {@code onFailure} hears who failed the handshake, and why. */
   void accept(
-      Function<Channel, PeerConnection> newConnection, BiConsumer<String, Throwable> onFailure)
+      Function<Channel, Handover.Destination> destinations, BiConsumer<String, Throwable> onFailure)
       throws IOException {
     var callers = new Callers(OpenFiles::forHandshakes);
     listen(
@@ -103,7 +103,7 @@ public final class Sockets {
                   streams,
                   tls::identify,
                   self.get(),
-                  newConnection,
+                  destinations,
                   cause -> onFailure.accept(caller, cause));
           SslHandler handler = tls.asServer(channel);
           callers.add(channel, handler.handshakeFuture());
@@ -113,14 +113,16 @@ public final class Sockets {
 
   /** Calls exactly one of the two functions, on the protocol loop. */
   void dial(
-      Address to, Function<Channel, PeerConnection> newConnection, Consumer<Throwable> onFailure) {
+      Address to,
+      Function<Channel, Handover.Destination> destinations,
+      Consumer<Throwable> onFailure) {
     connect(
         to,
         channel ->
             secure(
                 channel,
                 tls.asClient(channel),
-                new Handover(loop, streams, tls::identify, self.get(), newConnection, onFailure)),
+                new Handover(loop, streams, tls::identify, self.get(), destinations, onFailure)),
         onFailure);
   }
 

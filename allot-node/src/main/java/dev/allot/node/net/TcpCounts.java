@@ -1,6 +1,5 @@
 package dev.allot.node.net;
 
-import dev.allot.env.PacketLoss;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
@@ -21,19 +20,23 @@ final class TcpCounts {
 
   private static final int TIMEOUTS_OF_A_CUT = 2;
 
+  interface Tally {
+    void accept(int sent, int lost);
+  }
+
   private int sent;
   private int lost;
   private boolean cut;
 
   /** Counts what has happened since the last call, unless the far end was silent. */
-  void read(Channel socket, PacketLoss into, long nowMs) {
+  void read(Channel socket, Tally into) {
     ByteBuffer info = socket.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
     int sentNow = info.getInt(DATA_SEGS_OUT);
     // A late acknowledgement has a packet sent again too, but the far end then reports a duplicate.
     int lostNow = info.getInt(TOTAL_RETRANS) - info.getInt(DSACK_DUPS);
     boolean cutNow = info.get(TIMEOUTS_IN_A_ROW) >= TIMEOUTS_OF_A_CUT;
     if (!cut && !cutNow) {
-      into.count(this, sentNow - sent, Math.max(0, lostNow - lost), nowMs);
+      into.accept(sentNow - sent, Math.max(0, lostNow - lost));
     }
     sent = sentNow;
     lost = lostNow;

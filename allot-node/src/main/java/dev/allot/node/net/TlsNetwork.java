@@ -1,6 +1,7 @@
 package dev.allot.node.net;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Throwables;
@@ -19,6 +20,7 @@ import dev.allot.node.log.Failures;
 import dev.allot.node.loop.NettyLoop;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.RefusedWorkerException;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -32,7 +34,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The protocol's network on real sockets. All but its construction and start run on the loop. */
+/**
+ * The protocol's network on real sockets. All but its construction and start run on the loop, and
+ * so do the sockets, but for those of a stable peer's workers: see {@link LinkThread}.
+ */
 public final class TlsNetwork implements Network, AutoCloseable {
   /** How long a connection that no link sends on is still read. */
   private static final int SPARE_TICKS = 15;
@@ -53,11 +58,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Log log;
   private final LinkLimits limits;
   private final SharedSpace queued;
+
+  /** What {@link #queued} has yet to count, as another thread may write the sockets. */
+  private final AtomicLong queuedSince = new AtomicLong();
+
   private final PeerTls tls;
   private final Sockets sockets;
   private final PacketLoss loss = new PacketLoss();
   private final Pacer pacer = new Pacer();
   private final Events events = new Events();
+  private final Commons commons = new Commons();
   private final Map<Contact, Link> links = new HashMap<>();
 
   /** Who was last found at each address, for messages to whoever listens there. */
@@ -70,7 +80,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   private @Nullable Listener listener;
   private volatile PeerId incarnation = PeerId.ANY;
-  private long arrivingBytes;
+  private final AtomicLong arrivingBytes = new AtomicLong();
+
+  /** The handshake thread starts it for the first worker. */
+  private volatile @Nullable LinkThread linkThread;
+
   private int busyLinks;
   private volatile @Nullable Sighting otherRelease;
 
@@ -105,8 +119,22 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   /** Opens the port. Messages that come before {@link #start} are dropped. */
   public void listen() throws IOException {
-    sockets.accept(
-        channel -> track(new PeerConnection(channel, events, self, null)), this::explain);
+    sockets.accept(channel -> destinationOf(channel, null), this::explain);
+  }
+
+  /** Call it on the handshake thread. */
+  private Handover.Destination destinationOf(Channel channel, @Nullable Contact dialled) {
+    boolean isWorker = incarnation.joinedByToken() || PeerTls.showsSelfMade(channel);
+    LinkThread thread = null;
+    if (!isWorker && PeerTls.credentialOf(channel) != null) {
+      thread = requireNonNullElseGet(linkThread, () -> new LinkThread(loop));
+      linkThread = thread;
+    }
+    Carrier carrier =
+        thread == null ? Carrier.on(loop, channel::flush) : thread.newCarrier(channel::flush);
+    return new Handover.Destination(
+        thread == null ? loop.eventLoop() : thread.eventLoop(),
+        () -> new PeerConnection(channel, carrier, events, commons, self, dialled));
   }
 
   /** Any thread may use them. */
@@ -135,8 +163,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
         envelope.to().equals(PeerId.ANY) ? linkAt(to) : link(new Contact(envelope.to(), to));
     PeerConnection open = link.connection();
     if (open != null && !isRightful(open, link.far().id())) {
-      open.close(null);
+      open.close();
     }
+    queued.add(queuedSince.getAndSet(0));
     if (link.full() || !queued.admits(link.queuedBytes())) {
       drop(to, envelope, "too much is waiting to be sent");
       return;
@@ -147,7 +176,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return;
     }
     sentBytes.addAndGet(frame.length);
-    link.send(frame);
+    link.send(frame, envelope.body().urgent());
   }
 
   @Override
@@ -158,7 +187,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   @Override
   public PacketLoss.Degree loss() {
-    return loss.degree(loop.nowMs());
+    synchronized (loss) {
+      return loss.degree(loop.nowMs());
+    }
   }
 
   @Override
@@ -212,7 +243,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   void countQueued(long bytes) {
-    queued.add(bytes);
+    queuedSince.addAndGet(bytes);
   }
 
   private void flush() {
@@ -224,14 +255,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
         pacer.wrote(loop.nowMicros() - fromMicros, bytes);
       }
     }
+    LinkThread thread = linkThread;
+    if (thread != null) {
+      thread.wake();
+    }
     loop.setShortestTurnMicros(pacer.shortestTurnMicros(loop.nowMicros(), busyLinks));
   }
 
   void dial(Contact to) {
     sockets.dial(
-        to.address(),
-        channel -> track(new PeerConnection(channel, events, self, to)),
-        failure -> dialFailed(to, failure));
+        to.address(), channel -> destinationOf(channel, to), failure -> dialFailed(to, failure));
   }
 
   private void dialFailed(Contact to, Throwable failure) {
@@ -290,24 +323,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
   }
 
-  private PeerConnection track(PeerConnection connection) {
-    connections.put(connection, null);
-    connectionCount = connections.size();
-    return connection;
-  }
-
   private void tick() {
     for (PeerConnection connection : List.copyOf(connections.keySet())) {
-      connection.tick();
-      connection.countPackets(loss, loop.nowMs());
+      connection.passTick(limits.silentTicks());
       Link link = connections.get(connection);
       boolean carriesLink = link != null && link.uses(connection);
 
-      if (connection.ticksUnanswered() > limits.silentTicks()
-          || (link != null && !isRightful(connection, link.far().id()))
+      if ((link != null && !isRightful(connection, link.far().id()))
           || retire(connection, link)
           || (!carriesLink && connection.ticksSinceData() > SPARE_TICKS)) {
-        connection.close(null);
+        connection.close();
       }
     }
     links.values().removeIf(Link::tick);
@@ -321,7 +346,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
    */
   private boolean retire(PeerConnection connection, @Nullable Link link) {
     // The other end would take a young connection's successor for a crossing dial, and drop that.
-    if (connection.ageTicks() <= Link.CROSSING_TICKS || !tls.isOutdated(connection.channel())) {
+    if (connection.ageTicks() <= Link.CROSSING_TICKS || !connection.outdated()) {
       return false;
     }
     if (link != null && link.uses(connection)) {
@@ -360,64 +385,49 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
   }
 
-  /** Closes the port. Connections close with the loop. */
+  /** Closes the port. The connections that are on the loop close with it. */
   @Override
   public void close() {
     sockets.close();
+    LinkThread thread = linkThread;
+    if (thread != null) {
+      linkThread = null;
+      thread.close();
+    }
   }
 
   private final class Events implements PeerConnection.Events {
     @Override
+    public void opened(PeerConnection connection) {
+      connections.put(connection, null);
+      connectionCount = connections.size();
+    }
+
+    @Override
     public void greeted(PeerConnection connection, Contact far) {
-      loop.run(
-          () -> {
-            if (!isRightful(connection, far.id())) {
-              connection.close(null);
-              return;
-            }
-            Link link = attach(connection, far);
-            Contact dialled = connection.dialled();
-            if (dialled != null && takesMailForAnyone(link)) {
-              found(link, dialled.address());
-            } else if (dialled != null && dialled.id().equals(PeerId.ANY)) {
-              link(dialled).dropUnsent();
-            }
-            if (dialled != null) {
-              link(dialled).dialAnswered();
-            }
-          });
-    }
-
-    @Override
-    public boolean hasRoomFor(PeerConnection connection, int bytes) {
-      if (bytes <= SMALL_FRAME_BYTES || arrivingBytes + bytes <= limits.arrivingBytes()) {
-        return true;
-      }
-      droppedMessages.incrementAndGet();
-      log.sayRarely(
-          "room",
-          "dropped a message of %d bytes from %s, for lack of memory; if this repeats, raise -Xmx in ALLOT_JAVA_OPTS"
-              .formatted(bytes, connection.remote()));
-      return false;
-    }
-
-    @Override
-    public void countArriving(int bytes) {
-      arrivingBytes += bytes;
-    }
-
-    @Override
-    public void received(PeerConnection connection, byte[] frame) {
-      Envelope envelope = codec.decode(frame, Envelope.class);
-      Link link = connections.get(connection);
-      if (link == null) {
-        // The loop had stopped when it was greeted, and the process waits for its disk.
+      if (!isRightful(connection, far.id())) {
+        connection.close();
         return;
       }
+      Link link = attach(connection, far);
+      Contact dialled = connection.dialled();
+      if (dialled != null && takesMailForAnyone(link)) {
+        found(link, dialled.address());
+      } else if (dialled != null && dialled.id().equals(PeerId.ANY)) {
+        link(dialled).dropUnsent();
+      }
+      if (dialled != null) {
+        link(dialled).dialAnswered();
+      }
+    }
+
+    @Override
+    public void received(PeerConnection connection, Envelope envelope, boolean wellFormed) {
+      Link link = requireNonNull(connections.get(connection));
       // A process keeps its connections when it begins another incarnation.
       if (!link.far().id().equals(envelope.from())) {
         if (!WellFormed.is(envelope.from()) || !isRightful(connection, envelope.from())) {
-          connection.close(null);
+          connection.close();
           return;
         }
         if (link.uses(connection)) {
@@ -425,12 +435,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
         }
         attach(connection, new Contact(envelope.from(), link.far().address()));
       }
-      Listener receiver = listener;
       Credential sender = connection.credential();
-      if (receiver != null && sender == null) {
-        loop.run(() -> receiver.receive(envelope));
-      } else if (receiver != null && sender != null) {
-        loop.run(() -> receiver.receive(envelope, sender));
+      if (listener != null && sender == null) {
+        listener.receive(envelope);
+      } else if (listener != null && sender != null) {
+        listener.receive(envelope, sender, wellFormed);
       }
     }
 
@@ -443,10 +452,48 @@ public final class TlsNetwork implements Network, AutoCloseable {
       }
       Contact dialled = connection.dialled();
       if (link != null && link.uses(connection)) {
-        loop.run(link::broke);
+        link.broke();
       } else if (link == null && dialled != null) {
-        loop.run(() -> link(dialled).dialFailed(false));
+        link(dialled).dialFailed(false);
       }
+    }
+  }
+
+  private final class Commons implements PeerConnection.Commons {
+    @Override
+    public Envelope decode(byte[] frame) {
+      return codec.decode(frame, Envelope.class);
+    }
+
+    @Override
+    public boolean takeRoom(PeerConnection connection, int bytes) {
+      if (arrivingBytes.addAndGet(bytes) <= limits.arrivingBytes() || bytes <= SMALL_FRAME_BYTES) {
+        return true;
+      }
+      freeRoom(bytes);
+      droppedMessages.incrementAndGet();
+      log.sayRarely(
+          "room",
+          "dropped a message of %d bytes from %s, for lack of memory; if this repeats, raise -Xmx in ALLOT_JAVA_OPTS"
+              .formatted(bytes, connection.remote()));
+      return false;
+    }
+
+    @Override
+    public void freeRoom(int bytes) {
+      arrivingBytes.addAndGet(-bytes);
+    }
+
+    @Override
+    public void countPackets(PeerConnection connection, int sent, int lost) {
+      synchronized (loss) {
+        loss.count(connection, sent, lost, loop.nowMs());
+      }
+    }
+
+    @Override
+    public boolean isOutdated(Channel channel) {
+      return tls.isOutdated(channel);
     }
   }
 }

@@ -174,6 +174,11 @@ public final class PeerTls {
     }
   }
 
+  /** Whether this end is a worker that has the pool key, and has shown a certificate of its own. */
+  public static boolean showsSelfMade(Channel channel) {
+    return channel.attr(SELF_MADE).get();
+  }
+
   /** After {@link #identify}. Null if the other end has the pool key. */
   public static @Nullable Credential credentialOf(Channel channel) {
     FarWorker worker = channel.attr(WORKER).get();

@@ -4,31 +4,51 @@ import com.google.common.base.Splitter;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
+import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
 import dev.allot.env.Message;
 import dev.allot.env.Network;
 import dev.allot.env.PeerId;
+import dev.allot.env.Sealer;
 import dev.allot.node.TestLoop;
+import dev.allot.node.desk.WorkerAuthority;
 import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.PeerTls;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** A network with nothing above it but queues. */
 final class TestPeer implements Network.Listener, AutoCloseable {
   sealed interface TestMessage extends Message {}
 
   /** In parts, as the codec refuses a very long string. */
-  record Text(List<String> parts) implements TestMessage {}
+  record Text(List<String> parts) implements TestMessage {
+    Text {
+      onText.accept(parts);
+    }
+
+    @Override
+    public boolean urgent() {
+      return parts.getFirst().endsWith("!");
+    }
+  }
+
+  /** Sees each text as it is made or decoded, on that thread. */
+  static volatile Consumer<List<String>> onText = _ -> {};
 
   final TestLoop test = new TestLoop();
   final Address address;
   volatile PeerId id = newId();
   final TlsNetwork network;
   volatile List<Identity> keys;
+  final WorkerAuthority keyring = new WorkerAuthority(() -> keys, Sealer.NONE);
+  final Set<PeerId> revoked = ConcurrentHashMap.newKeySet();
   final BlockingQueue<String> received = new LinkedBlockingQueue<>();
   final BlockingQueue<Address> refusals = new LinkedBlockingQueue<>();
 
@@ -41,8 +61,7 @@ final class TestPeer implements Network.Listener, AutoCloseable {
     keys = List.of(key);
     var codec = new Codec(List.of(TestMessage.class));
     network =
-        new TlsNetwork(
-            test.loop, codec, new PeerTls(() -> keys), listen, address, test.log, limits);
+        new TlsNetwork(test.loop, codec, new PeerTls(keyring), listen, address, test.log, limits);
     network.identify(id);
     network.listen();
     test.run(() -> network.start(this));
@@ -90,6 +109,20 @@ final class TestPeer implements Network.Listener, AutoCloseable {
   @Override
   public void receive(Envelope envelope) {
     received.add(String.join("", ((Text) envelope.body()).parts()));
+  }
+
+  @Override
+  public void receive(Envelope envelope, Credential sender, boolean wellFormed) {
+    if (wellFormed) {
+      receive(envelope);
+    } else {
+      received.add("malformed");
+    }
+  }
+
+  @Override
+  public boolean admits(Credential holder, PeerId far) {
+    return !revoked.contains(far);
   }
 
   @Override

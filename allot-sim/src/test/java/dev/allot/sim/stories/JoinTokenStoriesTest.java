@@ -23,6 +23,7 @@ import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.api.WorkerBounds;
+import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
 import dev.allot.env.Credential;
 import dev.allot.env.Envelope;
@@ -566,7 +567,8 @@ class JoinTokenStoriesTest {
     for (SimulatedHost host : stage.pool.hosts()) {
       if (!host.equals(thief)) {
         Peer peer = requireNonNull(host.peer());
-        host.machine().run(() -> peer.receive(new Envelope(from, peer.id(), message), credential));
+        var envelope = new Envelope(from, peer.id(), message);
+        host.machine().run(() -> peer.receive(envelope, credential, WellFormed.is(envelope)));
       }
     }
   }
