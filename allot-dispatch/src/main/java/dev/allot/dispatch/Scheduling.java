@@ -110,7 +110,7 @@ final class Scheduling {
     slowPeers = view.slowPeers();
     pool.follow(
         view.poolConfig().lanes(),
-        same ? pool.ring() : pool.ring().next(view.members(), view.slowPeers()),
+        same ? pool.ring() : pool.ring().next(roster, view.slowPeers()),
         router.owners().stream().filter(router::answers).toList());
     pool.slowWorkers().follow(pool.ring(), peer.context().loop().nowMs());
     deciders.viewChanged(

@@ -1,8 +1,10 @@
 package dev.allot.view;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -14,10 +16,9 @@ import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,8 @@ public final class AgreedView implements View {
   private final List<Member> remembered;
   private final List<Member> gone;
   private final Ancestry ancestry;
-  private final Supplier<Set<PeerId>> removedIds;
+  private final Supplier<Map<PeerId, Removal>> removalsById;
+  private final Supplier<Map<PeerId, Member>> away;
   private final Supplier<Watchers> watchers;
 
   /** Null unless this is an excerpt. */
@@ -133,9 +135,16 @@ public final class AgreedView implements View {
     remembered = image.gone();
     gone = remembered.stream().filter(AgreedView::isMissed).toList();
     ancestry = new Ancestry(epoch, image.restarts());
-    removedIds =
+    removalsById =
         Suppliers.memoize(
-            () -> image.removals().stream().map(Removal::id).collect(Collectors.toSet()));
+            () ->
+                image.removals().stream()
+                    .collect(toMap(Removal::id, each -> each, (_, last) -> last)));
+    away =
+        Suppliers.memoize(
+            () ->
+                View.super.away().stream()
+                    .collect(toImmutableMap(Member::id, peer -> peer, (first, _) -> first)));
   }
 
   /** The first view of a pool. */
@@ -202,8 +211,10 @@ public final class AgreedView implements View {
 
   /** Peers that applied a decree of data format 2 listed nobody for it. */
   private List<Member> goneAfter(Decree decree, Roster next) {
-    List<Member> admitted =
-        decree.members().stream().filter(member -> roster.get(member.id()) == null).toList();
+    Roster admitted =
+        Roster.EMPTY.with(
+            decree.members().stream().filter(member -> roster.get(member.id()) == null).toList(),
+            List.of());
     Stream<Member> going =
         decree.removed().stream()
             .filter(_ -> decree.wallMs() != 0)
@@ -218,7 +229,7 @@ public final class AgreedView implements View {
                     ? member
                     : member.planning(PlannedStop.none(0)))
         .filter(member -> isMissed(member) || member.credential() != null)
-        .filter(member -> admitted.stream().noneMatch(newcomer -> newcomer.succeeds(member)))
+        .filter(member -> !admitted.hasSuccessorOf(member))
         .filter(member -> !decree.forgets(member.disk()))
         .filter(
             member ->
@@ -237,8 +248,7 @@ public final class AgreedView implements View {
     return peer.keepsTurnIfRemoved()
         && !peer.plannedStop().is(PlannedStop.Kind.POOL)
         && !decree.excused().contains(peer.id())
-        && (decree.wallMs() - peer.sinceMs() < EXPECTED_BACK_MS
-            || members().stream().anyMatch(member -> member.plannedStop().requested()));
+        && (decree.wallMs() - peer.sinceMs() < EXPECTED_BACK_MS || !roster.withStops().isEmpty());
   }
 
   private boolean mayYetStop(Member peer, Decree decree, Roster next) {
@@ -367,7 +377,7 @@ public final class AgreedView implements View {
 
   /** Whether an incarnation that was not yet a member in that epoch may since have been removed. */
   public boolean mayHaveRemoved(PeerId incarnation, long sinceEpoch) {
-    return epoch - sinceEpoch > MEMORY_EPOCHS || removedIds.get().contains(incarnation);
+    return epoch - sinceEpoch > MEMORY_EPOCHS || removalsById.get().containsKey(incarnation);
   }
 
   /** Whether the disk may have been a member's in that epoch or later. */
@@ -380,14 +390,19 @@ public final class AgreedView implements View {
   }
 
   private boolean removedAfter(PeerId incarnation, long sinceEpoch) {
-    return removals.stream()
-        .anyMatch(removal -> removal.id().equals(incarnation) && removal.epoch() > sinceEpoch);
+    Removal removal = removalsById.get().get(incarnation);
+    return removal != null && removal.epoch() > sinceEpoch;
   }
 
   @Override
   public boolean stopped(PeerId incarnation) {
-    return removals.stream()
-        .anyMatch(removal -> removal.stopping() && removal.id().equals(incarnation));
+    Removal removal = removalsById.get().get(incarnation);
+    return removal != null && removal.stopping();
+  }
+
+  @Override
+  public @Nullable Member away(PeerId incarnation) {
+    return away.get().get(incarnation);
   }
 
   @Override

@@ -2,70 +2,87 @@ package dev.allot.view;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import dev.allot.env.Address;
 import dev.allot.env.NodeId;
 import dev.allot.env.PeerId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a view, in order of id. It is immutable, and views with the same members share
- * one. Every peer makes one for each change of members, so that copies arrays and sorts nothing.
- * Indexes are built on first use, because most peers never need them.
+ * one. Every peer makes one for each change of members, so that looks only at those that change.
  */
 public final class Roster {
-  public static final Roster EMPTY = new Roster(new Member[0], new long[0], Rings.EMPTY);
+  public static final Roster EMPTY = new Roster();
 
-  private final Member[] members;
-  private final long[] ids;
-  private final int slots;
-  private final List<Member> suspects;
-  private final List<Member> stable;
-  private final int trusted;
-  private final Supplier<Map<Address, List<Member>>> byAddress = index(Member::address);
-  private final Supplier<Map<Long, List<Member>>> byDisk = index(Member::disk);
-  private final Supplier<Map<Optional<NodeId>, List<Member>>> byNode =
-      index(member -> Optional.ofNullable(member.node()));
+  private final SortedMembers members;
+  private final SortedMembers suspects;
+  private final SortedMembers stable;
+  private final SortedMembers withStops;
+  private final SortedMembers byAddress;
+  private final SortedMembers byDisk;
+  private final SortedMembers byNode;
   private final Rings rings;
+  private final int slots;
+  private final int trusted;
 
-  private Roster(Member[] members, long[] ids, Rings rings) {
-    this.members = members;
-    this.ids = ids;
-    this.rings = rings;
-    int allSlots = 0;
-    List<Member> suspected = new ArrayList<>();
-    List<Member> keepers = new ArrayList<>();
-    for (Member member : members) {
-      allSlots += member.slots();
-      if (member.state() == Member.State.SUSPECT) {
-        suspected.add(member);
-      }
-      if (!member.workerOnly()) {
-        keepers.add(member);
-      }
+  /** The entries that one roster has and a later one lacks, and the other way round. */
+  public record Change(List<Member> before, List<Member> after) {
+    /** Those that came, went or changed. */
+    public Stream<PeerId> ids() {
+      return Stream.concat(before.stream(), after.stream()).map(Member::id).distinct();
     }
-    slots = allSlots;
-    suspects = List.copyOf(suspected);
-    stable = List.copyOf(keepers);
-    trusted =
-        (int) stable.stream().filter(member -> member.state() != Member.State.SUSPECT).count();
   }
 
-  private <K> Supplier<Map<K, List<Member>>> index(Function<Member, K> key) {
-    return Suppliers.memoize(() -> all().stream().collect(Collectors.groupingBy(key)));
+  private Roster() {
+    members = inOrderOfId(_ -> true);
+    suspects = inOrderOfId(member -> member.state() == Member.State.SUSPECT);
+    stable = inOrderOfId(member -> !member.workerOnly());
+    withStops = inOrderOfId(member -> member.plannedStop().requested());
+    byAddress = new SortedMembers(_ -> true, member -> member.address().hashCode());
+    byDisk = new SortedMembers(_ -> true, Member::disk);
+    byNode =
+        new SortedMembers(
+            member -> member.node() != null, member -> requireNonNull(member.node()).bits());
+    rings = Rings.EMPTY;
+    slots = 0;
+    trusted = 0;
+  }
+
+  private static SortedMembers inOrderOfId(Predicate<Member> test) {
+    return new SortedMembers(test, member -> member.id().bits());
+  }
+
+  private Roster(Roster last, Collection<Member> going, Collection<Member> coming) {
+    members = last.members.replace(going, coming);
+    suspects = last.suspects.replace(going, coming);
+    stable = last.stable.replace(going, coming);
+    withStops = last.withStops.replace(going, coming);
+    byAddress = last.byAddress.replace(going, coming);
+    byDisk = last.byDisk.replace(going, coming);
+    byNode = last.byNode.replace(going, coming);
+    long[] distrusted = trustedStableOf(going);
+    long[] nowTrusted = trustedStableOf(coming);
+    rings = last.rings.replace(distrusted, nowTrusted);
+    trusted = last.trusted - distrusted.length + nowTrusted.length;
+    slots = last.slots - slotsOf(going) + slotsOf(coming);
+  }
+
+  private static long[] trustedStableOf(Collection<Member> some) {
+    return some.stream()
+        .filter(member -> member.state() != Member.State.SUSPECT && !member.workerOnly())
+        .mapToLong(member -> member.id().bits())
+        .toArray();
+  }
+
+  private static int slotsOf(Collection<Member> some) {
+    return some.stream().mapToInt(Member::slots).sum();
   }
 
   /** This roster with some members added or changed, and others removed. */
@@ -73,42 +90,42 @@ public final class Roster {
     if (changed.isEmpty() && removed.isEmpty()) {
       return this;
     }
-    long[] dropped =
-        LongStream.concat(bitsOf(changed.stream()), removed.stream().mapToLong(PeerId::bits))
-            .toArray();
-    long[] nextIds = SortedLongs.replace(ids, dropped, bitsOf(changed.stream()).toArray());
-    Member[] next = placedAt(nextIds);
-    changed.forEach(member -> next[Arrays.binarySearch(nextIds, member.id().bits())] = member);
-    Stream<Member> trusted =
-        changed.stream().filter(m -> m.state() != Member.State.SUSPECT && !m.workerOnly());
-    return new Roster(next, nextIds, rings.replace(dropped, bitsOf(trusted).toArray()));
+    List<Member> going =
+        Stream.concat(changed.stream().map(Member::id), removed.stream())
+            .distinct()
+            .map(this::get)
+            .filter(Objects::nonNull)
+            .toList();
+    return new Roster(this, going, changed);
   }
 
-  private static LongStream bitsOf(Stream<Member> members) {
-    return members.mapToLong(member -> member.id().bits());
-  }
-
-  /** These members, each at the place of its id. The places of new ids stay empty. */
-  private Member[] placedAt(long[] nextIds) {
-    Member[] placed = new Member[nextIds.length];
-    int place = 0;
-    for (int index = 0; index < ids.length; index++) {
-      while (place < nextIds.length && nextIds[place] < ids[index]) {
-        place++;
-      }
-      if (place < nextIds.length && nextIds[place] == ids[index]) {
-        placed[place] = members[index];
+  /**
+   * How this roster differs from any other, so no view in between can be missed. Rosters share the
+   * entries that stay, and those are not read. A view that was sent whole shares none.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public Change since(Roster earlier) {
+    Change change = new Change(new ArrayList<>(), new ArrayList<>());
+    SortedMembers old = earlier.members;
+    for (int was = 0, now = 0; old != members && (was < old.size() || now < size()); ) {
+      if (was < old.size() && now < size() && old.at(was) == members.at(now)) {
+        was++;
+        now++;
+      } else if (now == size() || (was < old.size() && old.idAt(was) <= members.idAt(now))) {
+        change.before.add(old.at(was++));
+      } else {
+        change.after.add(members.at(now++));
       }
     }
-    return placed;
+    return change;
   }
 
   public List<Member> all() {
-    return Collections.unmodifiableList(Arrays.asList(members));
+    return members.all();
   }
 
   public int size() {
-    return members.length;
+    return members.size();
   }
 
   public int slots() {
@@ -116,12 +133,17 @@ public final class Roster {
   }
 
   public List<Member> suspects() {
-    return suspects;
+    return suspects.all();
   }
 
   /** The members that may hold shards and votes, in order of id. */
   public List<Member> stable() {
-    return stable;
+    return stable.all();
+  }
+
+  /** The members whose {@link PlannedStop} is requested, in order of id. */
+  public List<Member> withStops() {
+    return withStops.all();
   }
 
   /** How many of the stable members are not suspect. */
@@ -130,34 +152,44 @@ public final class Roster {
   }
 
   public @Nullable Member get(PeerId id) {
-    int index = Arrays.binarySearch(ids, id.bits());
-    return index < 0 ? null : members[index];
+    int place = members.firstFrom(id.bits());
+    return place < size() && members.keyAt(place) == id.bits() ? members.at(place) : null;
+  }
+
+  /** Whether that incarnation is a member, and not suspect. */
+  public boolean trusts(PeerId id) {
+    Member member = get(id);
+    return member != null && member.state() != Member.State.SUSPECT;
   }
 
   /** There are several while a dead member's address has been handed on. */
   public List<Member> at(Address address) {
-    return byAddress.get().getOrDefault(address, List.of());
+    return byAddress.withKey(address.hashCode()).stream()
+        .filter(member -> member.address().equals(address))
+        .toList();
   }
 
   public @Nullable Member onDisk(long disk) {
-    return Iterables.getFirst(byDisk.get().getOrDefault(disk, List.of()), null);
+    return Iterables.getFirst(byDisk.withKey(disk), null);
   }
 
   /** The member that began with an empty folder under this node id. */
   public @Nullable Member newOn(@Nullable NodeId node) {
-    return node == null
-        ? null
-        : Iterables.find(
-            byNode.get().getOrDefault(Optional.of(node), List.of()), Member::newDisk, null);
+    return Iterables.find(on(node), Member::newDisk, null);
+  }
+
+  private List<Member> on(@Nullable NodeId node) {
+    return node == null ? List.of() : byNode.withKey(node.bits());
+  }
+
+  /** See {@link Member#succeeds}. */
+  public boolean hasSuccessorOf(Member peer) {
+    return onDisk(peer.disk()) != null || newOn(peer.node()) != null;
   }
 
   /** The members with this peer's disk or node id, in that order. */
   public List<Member> livesOf(Member peer) {
-    List<Member> ofNode =
-        peer.node() == null
-            ? List.of()
-            : byNode.get().getOrDefault(Optional.of(peer.node()), List.of());
-    return Stream.concat(Stream.ofNullable(onDisk(peer.disk())), ofNode.stream())
+    return Stream.concat(Stream.ofNullable(onDisk(peer.disk())), on(peer.node()).stream())
         .distinct()
         .toList();
   }

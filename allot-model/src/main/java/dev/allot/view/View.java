@@ -72,6 +72,11 @@ public interface View {
     return goneWithStops().stream().filter(Member::keepsTurnIfRemoved).toList();
   }
 
+  /** Null unless that incarnation is among them. */
+  default @Nullable Member away(PeerId id) {
+    return away().stream().filter(peer -> peer.id().equals(id)).findFirst().orElse(null);
+  }
+
   /**
    * Those that are away, and those that were removed for silence while they were to stop. The
    * latter may still run, so their requests wait for them.

@@ -37,10 +37,8 @@ public final class Zones {
         .orElse(LEVELS - 1);
   }
 
-  /**
-   * Tells the members of those zones in which most of these peers have failed, and at least two.
-   */
-  public static Predicate<Member> failing(Collection<Member> peers, Predicate<Member> failed) {
+  /** Tells those zones in which most of these peers have failed, and at least two. */
+  public static Predicate<String> failing(Collection<Member> peers, Predicate<Member> failed) {
     int level = partingLevel(peers);
     Multiset<String> all = HashMultiset.create();
     Multiset<String> lost = HashMultiset.create();
@@ -51,7 +49,7 @@ public final class Zones {
     lost.entrySet()
         .removeIf(
             zone -> zone.getCount() < 2 || 2 * zone.getCount() <= all.count(zone.getElement()));
-    return peer -> lost.contains(at(peer.zone(), level));
+    return zone -> lost.contains(at(zone, level));
   }
 
   /** Drops the spaces and slashes that name no level. */

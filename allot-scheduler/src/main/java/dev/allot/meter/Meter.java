@@ -219,6 +219,10 @@ public final class Meter {
     return evictions;
   }
 
+  public boolean silent(long claim) {
+    return run(claim).state == Run.State.SILENT;
+  }
+
   public boolean suspended(long claim) {
     return run(claim).state == Run.State.SUSPENDED;
   }

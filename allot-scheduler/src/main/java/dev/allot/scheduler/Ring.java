@@ -1,25 +1,27 @@
 package dev.allot.scheduler;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.hash.Hashing;
 import dev.allot.env.PeerId;
 import dev.allot.task.Shape;
 import dev.allot.view.Member;
+import dev.allot.view.Roster;
 import dev.allot.view.ShardTable;
+import dev.allot.view.SortedMembers;
 import dev.allot.view.Zones;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The peers that take tasks, on a ring of consistent hashing. A peer's point comes from its
@@ -29,15 +31,20 @@ public final class Ring {
   private static final int MAX_SHAPES_REMEMBERED = 10_000;
 
   private static final int PROBES = 12;
+  private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
-  private final long[] points;
-  private final Member[] peers;
+  private final Roster roster;
+  private final SortedMembers peers;
   private final long slots;
-  private final int fewestExtras;
-  private final long closedSlots;
-  private final Set<PeerId> doubtful = new HashSet<>();
-  private final Map<PeerId, Integer> places = new HashMap<>();
+  private final SortedMultiset<Integer> extras = TreeMultiset.create();
+  private final Multiset<String> zones = HashMultiset.create();
   private final Map<Shape, Fit> fits = new HashMap<>();
+  private final Set<String> failingZones;
+  private final Set<PeerId> sidelined;
+  private final int doubtful;
+
+  /** A hash table of each peer's place plus one. A map would read every member to be built. */
+  private final int[] places;
 
   /**
    * The peers that a shape fits.
@@ -56,63 +63,87 @@ public final class Ring {
     }
   }
 
-  private record Placed(long point, Member peer) {}
-
-  public Ring(Collection<Member> members, Collection<PeerId> sidelined) {
-    this(members, sidelined, null);
+  /** It has no peers. */
+  public Ring() {
+    roster = Roster.EMPTY;
+    peers = new SortedMembers(Ring::takes, peer -> pointOf(peer.address().toString()));
+    slots = 0;
+    failingZones = Set.of();
+    sidelined = Set.of();
+    doubtful = 0;
+    places = new int[1];
   }
 
-  private Ring(Collection<Member> members, Collection<PeerId> sidelined, @Nullable Ring before) {
-    List<Placed> sorted = place(members, before);
-    points = sorted.stream().mapToLong(Placed::point).toArray();
-    peers = sorted.stream().map(Placed::peer).toArray(Member[]::new);
-    for (int place = 0; place < peers.length; place++) {
-      places.put(peers[place].id(), place);
-    }
-    slots = Arrays.stream(peers).mapToLong(Member::slots).sum();
-    fewestExtras = Arrays.stream(peers).mapToInt(Ring::extras).min().orElse(0);
-    closedSlots = members.stream().mapToLong(Member::slots).sum() - slots;
-    if (sidelined.size() <= ShardTable.mostSidelined(peers.length)) {
-      doubtful.addAll(sidelined);
+  private Ring(Ring last, Roster roster, Collection<PeerId> slow) {
+    this.roster = roster;
+    Roster.Change change = roster.since(last.roster);
+    peers = last.peers.replace(change.before(), change.after());
+    extras.addAll(last.extras);
+    zones.addAll(last.zones);
+    slots = last.slots + count(change.after(), 1) + count(change.before(), -1);
+    places = new int[4 * Integer.highestOneBit(Math.max(1, size()))];
+    for (int place = 0; place < size(); place++) {
+      places[cellOf(peers.idAt(place))] = place + 1;
     }
     // Most of a silent zone is suspected only seconds after those that hold shards are passed over.
-    Arrays.stream(peers)
-        .filter(
-            Zones.failing(
-                members.stream().filter(peer -> !peer.workerOnly()).toList(),
-                peer -> !peer.sound()))
-        .forEach(peer -> doubtful.add(peer.id()));
+    failingZones =
+        Set.copyOf(
+            Sets.filter(
+                zones.elementSet(), Zones.failing(roster.stable(), peer -> !peer.sound())::test));
+    sidelined = slow.size() <= ShardTable.mostSidelined(size()) ? Set.copyOf(slow) : Set.of();
+    doubtful =
+        failingZones.stream().mapToInt(zones::count).sum()
+            + (int) sidelined.stream().filter(peer -> !inFailingZone(placeOf(peer))).count();
+  }
+
+  public static Ring of(Collection<Member> members) {
+    return new Ring().next(Roster.EMPTY.with(members, List.of()), List.of());
   }
 
   /** The ring of the next view. A fleet has several a second, each with nearly the same peers. */
-  public Ring next(Collection<Member> members, Collection<PeerId> sidelined) {
-    return new Ring(members, sidelined, this);
+  public Ring next(Roster members, Collection<PeerId> slow) {
+    return new Ring(this, members, slow);
   }
 
-  /** Peers that stay keep their points and their order, which leaves little to hash or sort. */
-  private static List<Placed> place(Collection<Member> members, @Nullable Ring before) {
-    List<Placed> placed =
-        new ArrayList<>(Collections.nCopies(before == null ? 0 : before.size(), null));
-    for (Member member : members) {
-      if (!member.takesTasks() || member.slots() == 0) {
-        continue;
-      }
-      int place = before == null ? -1 : before.placeOf(member.id());
-      if (before != null && place >= 0 && before.at(place).address().equals(member.address())) {
-        placed.set(place, new Placed(before.points[place], member));
-      } else {
-        placed.add(new Placed(pointOf(member.address().toString()), member));
-      }
+  private static boolean takes(Member member) {
+    return member.takesTasks() && member.slots() > 0;
+  }
+
+  /** Answers their slots, with that sign. */
+  private long count(List<Member> members, int sign) {
+    long counted = 0;
+    for (Member peer : Iterables.filter(members, Ring::takes)) {
+      extras.setCount(extras(peer), extras.count(extras(peer)) + sign);
+      zones.setCount(peer.zone(), zones.count(peer.zone()) + sign);
+      counted += (long) sign * peer.slots();
     }
-    placed.removeIf(Objects::isNull);
-    placed.sort(
-        Comparator.comparingLong(Placed::point).thenComparingLong(p -> p.peer().id().bits()));
-    return placed;
+    return counted;
+  }
+
+  /** The cell that has this id, or else an empty one. */
+  private int cellOf(long id) {
+    int cell = Long.hashCode(id * SCATTER) & (places.length - 1);
+    while (places[cell] > 0 && peers.idAt(places[cell] - 1) != id) {
+      cell = (cell + 1) & (places.length - 1);
+    }
+    return cell;
+  }
+
+  private boolean inFailingZone(int place) {
+    return place >= 0 && failingZones.contains(at(place).zone());
+  }
+
+  /** The peers that this ring has, and an earlier one lacks. */
+  Stream<PeerId> newSince(Ring earlier) {
+    return roster.since(earlier.roster).after().stream()
+        .filter(Ring::takes)
+        .map(Member::id)
+        .filter(peer -> earlier.placeOf(peer) < 0);
   }
 
   /** Those of the members that start nothing new. */
   public long closedSlots() {
-    return closedSlots;
+    return roster.slots() - slots;
   }
 
   public static long pointOf(String text) {
@@ -124,16 +155,16 @@ public final class Ring {
   }
 
   public int size() {
-    return peers.length;
+    return peers.size();
   }
 
   public Member at(int place) {
-    return peers[place];
+    return peers.at(place);
   }
 
   /** Negative if the peer takes no tasks. */
   public int placeOf(PeerId peer) {
-    return places.getOrDefault(peer, -1);
+    return places[cellOf(peer.bits())] - 1;
   }
 
   /**
@@ -146,10 +177,9 @@ public final class Ring {
     long closest = -1;
     for (int probe = 0; probe < PROBES; probe++) {
       long point = Hashing.murmur3_128().hashLong(key + probe).asLong();
-      int found = Arrays.binarySearch(points, point);
-      int place = (found < 0 ? -found - 1 : found) % points.length;
-      if (Long.compareUnsigned(points[place] - point, closest) <= 0) {
-        closest = points[place] - point;
+      int place = peers.firstFrom(point) % size();
+      if (Long.compareUnsigned(peers.keyAt(place) - point, closest) <= 0) {
+        closest = peers.keyAt(place) - point;
         best = place;
       }
     }
@@ -160,7 +190,9 @@ public final class Ring {
    * A peer that is slow, or in a failing zone, is sent no task unasked, unless few others fit it.
    */
   public boolean passesOver(Member peer, Shape shape) {
-    return doubtful.contains(peer.id()) && fit(shape).peers() > 2 * doubtful.size();
+    return doubtful > 0
+        && (sidelined.contains(peer.id()) || inFailingZone(placeOf(peer.id())))
+        && fit(shape).peers() > 2 * doubtful;
   }
 
   public Fit fit(Shape shape) {
@@ -172,7 +204,8 @@ public final class Ring {
 
   /** Whether the peer has something that not all have, and that such a task can do without. */
   public boolean wastedOn(Shape shape, Member peer) {
-    return extras(peer) > Math.max(fewestExtras, shape.labels().size() + shape.devices().size());
+    int fewest = Iterables.getFirst(extras, 0);
+    return extras(peer) > Math.max(fewest, shape.labels().size() + shape.devices().size());
   }
 
   private static int extras(Member peer) {
@@ -193,15 +226,15 @@ public final class Ring {
     long fittingSlots = 0;
     long byDevices = 0;
     int width = Integer.MAX_VALUE;
-    for (int place = 0; place < peers.length; place++) {
-      if (shape.fits(peers[place])) {
+    for (int place = 0; place < size(); place++) {
+      if (shape.fits(at(place))) {
         fitting.set(place);
-        fittingSlots += peers[place].slots();
-        width = Math.min(width, shape.slotsOn(peers[place]));
-        int here = shape.slotsOn(peers[place]);
-        byDevices += Math.min(peers[place].slots(), here * tasksByDevices(shape, peers[place]));
-        if (peers[place].slots() % here > 0) {
-          SlotSet.Packing packing = SlotSet.Packing.of(here, peers[place].slots());
+        fittingSlots += at(place).slots();
+        width = Math.min(width, shape.slotsOn(at(place)));
+        int here = shape.slotsOn(at(place));
+        byDevices += Math.min(at(place).slots(), here * tasksByDevices(shape, at(place)));
+        if (at(place).slots() % here > 0) {
+          SlotSet.Packing packing = SlotSet.Packing.of(here, at(place).slots());
           uneven.computeIfAbsent(packing, _ -> new BitSet()).set(place);
         }
       }
@@ -214,13 +247,13 @@ public final class Ring {
           0,
           0,
           shape.members() * shape.slots(),
-          count < peers.length || shape.isGang() || !shape.devices().isEmpty());
+          count < size() || shape.isGang() || !shape.devices().isEmpty());
     }
     if (shape.isGang()) {
       width =
           shape.members()
               * fitting.stream()
-                  .map(place -> shape.slotsOn(peers[place]))
+                  .map(place -> shape.slotsOn(at(place)))
                   .sorted()
                   .toArray()[shape.members() - 1];
     }
@@ -230,6 +263,6 @@ public final class Ring {
         fittingSlots,
         byDevices,
         width,
-        count < peers.length || !shape.devices().isEmpty());
+        count < size() || !shape.devices().isEmpty());
   }
 }

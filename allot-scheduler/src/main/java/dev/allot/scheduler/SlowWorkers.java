@@ -29,7 +29,7 @@ public final class SlowWorkers {
   private final Map<PeerId, Sighting> newcomers = new HashMap<>();
   private final Map<PeerId, Integer> delaysMs = new HashMap<>();
   private List<StartDelay> heard = List.of();
-  private Ring ring = new Ring(List.of(), List.of());
+  private Ring ring = new Ring();
   private long mostMs;
   private boolean any;
 
@@ -45,11 +45,9 @@ public final class SlowWorkers {
 
   /** A worker that joins the ring, or comes back to it, has yet to show its speed. */
   public void follow(Ring next, long nowMs) {
-    for (int place = 0; place < next.size() && ring.size() > 0 && !next.equals(ring); place++) {
-      PeerId worker = next.at(place).id();
-      if (ring.placeOf(worker) < 0) {
-        newcomers.put(worker, new Sighting(OwnerMessage.Spare.UNPROVEN_MS, nowMs + UNHEARD_MS));
-      }
+    if (ring.size() > 0) {
+      Sighting unproven = new Sighting(OwnerMessage.Spare.UNPROVEN_MS, nowMs + UNHEARD_MS);
+      next.newSince(ring).forEach(worker -> newcomers.put(worker, unproven));
     }
     ring = next;
     rank(nowMs);

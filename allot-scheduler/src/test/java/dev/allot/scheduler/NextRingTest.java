@@ -3,6 +3,7 @@ package dev.allot.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.view.Member;
+import dev.allot.view.Roster;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -13,12 +14,17 @@ class NextRingTest {
   void aRingThatFollowsViewsPlacesKeysAsANewOneDoes() {
     List<Member> fleet = SchedulerRig.peers(60, 4);
     SplittableRandom random = new SplittableRandom(1);
-    Ring followed = new Ring(List.of(), List.of());
+    Ring followed = new Ring();
     for (int view = 0; view < 50; view++) {
       List<Member> members = fleet.stream().filter(_ -> random.nextInt(5) > 0).toList();
-      followed = followed.next(members, List.of());
+      followed = followed.next(Roster.EMPTY.with(members, List.of()), List.of());
+      for (Member peer : fleet) {
+        int place = followed.placeOf(peer.id());
+        assertThat(place < 0 ? null : followed.at(place))
+            .isEqualTo(members.contains(peer) ? peer : null);
+      }
       assertThat(followed.slots()).isEqualTo(4L * members.size());
-      assertThat(peersOfKeys(followed)).isEqualTo(peersOfKeys(new Ring(members, List.of())));
+      assertThat(peersOfKeys(followed)).isEqualTo(peersOfKeys(Ring.of(members)));
     }
   }
 

@@ -67,7 +67,7 @@ final class SchedulerRig implements DeciderMail {
   SchedulerRig(Map<String, Lanes.Node> lanes, List<Member> members) {
     tree = LaneTree.of(new Lanes(lanes), 1);
     pool = new PoolPicture(tree, () -> true);
-    pool.follow(tree, new Ring(members, List.of()), List.of(SELF));
+    pool.follow(tree, Ring.of(members), List.of(SELF));
     deciders = new Deciders(SELF, loop, new SplittableRandom(1), pool, this, () -> {});
     parts = new BudgetedParts(pool, deciders, this, loop, this::guarded);
     ledger.merge(new Counter(Account.MINT, Account.root(0), Long.MAX_VALUE / 4));

@@ -61,7 +61,7 @@ class SlotSetTest {
   }
 
   private static Ring ring(int slots) {
-    return new Ring(SchedulerRig.peers(2, slots), List.of());
+    return Ring.of(SchedulerRig.peers(2, slots));
   }
 
   private static SlotSet setOf(Ring ring, int width) {

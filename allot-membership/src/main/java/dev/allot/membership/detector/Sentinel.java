@@ -206,7 +206,9 @@ public final class Sentinel {
   private Patience patienceWith(List<PeerId> owing) {
     List<Member> polled =
         polls.peers().keySet().stream().map(id -> requireNonNull(self.view().member(id))).toList();
-    return polled.stream().anyMatch(Zones.failing(polled, peer -> owing.contains(peer.id())))
+    return polled.stream()
+            .map(Member::zone)
+            .anyMatch(Zones.failing(polled, peer -> owing.contains(peer.id())))
         ? polls.withZones
         : polls.withPeers;
   }

@@ -67,7 +67,10 @@ final class ProbationLimits {
         stable.stream()
             .filter(peer -> peer.probation() == Probation.ANSWERING)
             .filter(peer -> !change.members().contains(peer.id()))
-            .sorted(Comparator.comparing(Zones.failing(stable, Member::onProbation)::test))
+            .sorted(
+                Comparator.comparing(
+                    Member::zone,
+                    Comparator.comparing(Zones.failing(stable, Member::onProbation)::test)))
             .limit(Math.max(0, excess))
             .map(peer -> peer.on(Probation.NONE))
             .toList();

@@ -142,13 +142,13 @@ public final class StopGrants {
     base.goneWithStops().stream()
         .filter(draft::admitsNamesakeOf)
         .forEach(peer -> excused.add(peer.id()));
-    if (draft.roster().all().stream().noneMatch(peer -> peer.plannedStop().requested())) {
+    if (draft.roster().withStops().isEmpty()) {
       return;
     }
     noteFailures();
     // A drain overtakes a request, which could never get its turn.
-    select(draft.roster(), stop -> stop.requested() && !stop.is(Kind.POOL)).stream()
-        .filter(Member::drains)
+    draft.roster().withStops().stream()
+        .filter(peer -> peer.drains() && !peer.plannedStop().is(Kind.POOL))
         .forEach(this::callOff);
     Roster roster = draft.roster();
     followGrants(roster);
@@ -165,8 +165,8 @@ public final class StopGrants {
   }
 
   private void noteFailures() {
-    draft.roster().all().stream()
-        .filter(peer -> peer.state() == State.SUSPECT && peer.plannedStop().justBackAt(wallMs))
+    draft.roster().suspects().stream()
+        .filter(peer -> peer.plannedStop().justBackAt(wallMs))
         .forEach(this::markFailing);
   }
 
@@ -176,7 +176,7 @@ public final class StopGrants {
 
   private List<Member> away(Roster roster) {
     Stream<Member> going =
-        base.members().stream()
+        roster.since(base.roster()).before().stream()
             .filter(peer -> peer.keepsTurnIfRemoved() && roster.get(peer.id()) == null);
     return Stream.concat(going, base.away().stream())
         .filter(peer -> !excused.contains(peer.id()) && !draft.admitsSuccessorOf(peer))
@@ -185,8 +185,12 @@ public final class StopGrants {
 
   /** Stable peers come first, as few of them can go at once. */
   private void giveTurns(Roster roster, List<Member> away) {
-    StopBudget budget = new StopBudget(roster.all(), away);
-    for (Member peer : inOrder(roster, Stage.QUEUED)) {
+    List<Member> queued = inOrder(roster, Stage.QUEUED);
+    if (queued.isEmpty()) {
+      return;
+    }
+    StopBudget budget = new StopBudget(roster, away);
+    for (Member peer : queued) {
       if (budget.allows(peer)) {
         budget.spend(peer);
         move(peer, Stage.FINISHING);
@@ -226,7 +230,8 @@ public final class StopGrants {
 
   /** Newcomers stop with the rest. The last view must need no disk but those of its members. */
   private void stopPool(Roster roster, PlannedStop.Terms terms) {
-    select(roster, stop -> !stop.is(Kind.POOL) && !stop.granted())
+    roster.all().stream()
+        .filter(peer -> !peer.plannedStop().is(Kind.POOL) && !peer.plannedStop().granted())
         .forEach(peer -> ask(peer, terms));
     if (draft.sameMembers()
         && roster.all().stream().allMatch(peer -> peer.plannedStop().stage() == Stage.READY)
@@ -265,6 +270,6 @@ public final class StopGrants {
   }
 
   private static List<Member> select(Roster roster, Predicate<PlannedStop> test) {
-    return roster.all().stream().filter(peer -> test.test(peer.plannedStop())).toList();
+    return roster.withStops().stream().filter(peer -> test.test(peer.plannedStop())).toList();
   }
 }

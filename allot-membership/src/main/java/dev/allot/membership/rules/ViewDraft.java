@@ -315,7 +315,7 @@ public final class ViewDraft {
   }
 
   private boolean othersFollow() {
-    return base.members().stream().anyMatch(member -> member.plannedStop().requested());
+    return !base.roster().withStops().isEmpty();
   }
 
   /**
@@ -560,7 +560,7 @@ public final class ViewDraft {
     List<PeerId> stopped =
         sitting.stream()
             .filter(voter -> voter.stopping() && !unseated.contains(voter.id()))
-            .filter(voter -> roster.livesOf(voter).stream().noneMatch(now -> now.succeeds(voter)))
+            .filter(voter -> !roster.hasSuccessorOf(voter))
             .map(Member::id)
             .toList();
     int kept = Quorums.stoppedSeats(members.size(), stopped.size());

@@ -58,7 +58,7 @@ public final class PoolPicture implements LaneReadings {
   private final BooleanSupplier complete;
   private LaneTree tree;
 
-  private Ring ring = new Ring(List.of(), List.of());
+  private Ring ring = new Ring();
   private DeciderRing deciders;
   private List<LaneReport> heard = List.of();
   private List<Vacancy> vacant = List.of();

@@ -23,7 +23,7 @@ class StandbyTest {
 
   @Test
   void noneIsKeptIfTheLastPeerHasJustLeft() {
-    assertThat(keptAfterTickOn(new Ring(List.of(), List.of()))).isZero();
+    assertThat(keptAfterTickOn(new Ring())).isZero();
   }
 
   @Test
@@ -44,6 +44,6 @@ class StandbyTest {
     var peer =
         new Member(
             new PeerId(1), new Address("m", 1), 1, slots, List.of("gpu"), "", Member.State.UP);
-    return new Ring(List.of(peer), List.of());
+    return Ring.of(List.of(peer));
   }
 }
