@@ -26,6 +26,7 @@ import dev.allot.shard.cleanup.DeadLanes;
 import dev.allot.shard.cleanup.Expiry;
 import dev.allot.shard.cleanup.KeptRows;
 import dev.allot.shard.job.JobPermitIssuer;
+import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.shard.queue.JobLimits;
 import dev.allot.shard.queue.LanePart;
@@ -310,17 +311,20 @@ public final class Shard {
           deadLanes.find();
           state.placeBy(view);
           jobs.viewChanged(view);
-          state.noteSuspects(view, view.epoch() <= openedInEpoch);
+          List<Claim> concerned = state.noteSuspects(view, view.epoch() <= openedInEpoch);
           if (router.lostARelay() && view.epoch() > openedInEpoch) {
             long lostAtMs = loop.nowMs();
             loop.afterMs(
                 Router.VIEW_SPREAD_MS,
                 () -> batch.guarded(() -> claims.checkUnconfirmedSince(lostAtMs)));
           }
-          if (claims.fence(view)) {
+          var looked =
+              new ShardFacts.Fencing(view, state.claims.values(), concerned, state::silent);
+          context.trace().observe(context.self(), looked);
+          if (claims.fence(view, concerned)) {
             batch.use();
           }
-          claims.adoptions().viewChanged();
+          claims.adoptions().viewChanged(concerned);
         });
   }
 

@@ -53,6 +53,7 @@ public final class Adoptions {
   /** Heirs repeat them, so a new owner needs none. */
   private final Map<TaskRef, Plea> pleas = new LinkedHashMap<>();
 
+  private Roster roster = Roster.EMPTY;
   private long askHeirsAtMs = Long.MIN_VALUE;
   private long tickedAtMs;
   private long servingSinceMs;
@@ -122,14 +123,11 @@ public final class Adoptions {
     if (successorOf(claim) != null) {
       return Claim.Heir.PRESENT;
     }
+    Member peer = router.view().stopped(removed) ? router.view().away(removed) : null;
     boolean restarts =
-        router.view().stopped(removed)
-            && router.view().away().stream()
-                .anyMatch(
-                    peer ->
-                        peer.id().equals(removed)
-                            && peer.plannedStop().is(PlannedStop.Kind.RESTART)
-                            && peer.plannedStop().leavesRuns() != null);
+        peer != null
+            && peer.plannedStop().is(PlannedStop.Kind.RESTART)
+            && peer.plannedStop().leavesRuns() != null;
     return restarts ? Claim.Heir.EXPECTED : Claim.Heir.UNKNOWN;
   }
 
@@ -138,9 +136,10 @@ public final class Adoptions {
   }
 
   /** Call it after the view's fence. */
-  public void viewChanged() {
-    state.claims.values().stream()
-        .filter(claim -> claim.holdsSlots() && claim.custody() == null)
+  public void viewChanged(List<Claim> concerned) {
+    concerned.stream()
+        .map(claim -> state.claims.get(claim.task()))
+        .filter(claim -> claim != null && claim.holdsSlots() && claim.custody() == null)
         .toList()
         .forEach(
             claim -> {
@@ -160,7 +159,13 @@ public final class Adoptions {
         }
       }
     }
-    review(true);
+    Roster earlier = roster;
+    roster = router.view().roster();
+    if (!state.parkedClaims.isEmpty()
+        && roster.since(earlier).after().stream()
+            .anyMatch(peer -> earlier.get(peer.id()) == null)) {
+      review(heir -> earlier.get(heir.id()) == null);
+    }
   }
 
   /** Its heir has been heard from, so this is another absence. */
@@ -173,26 +178,27 @@ public final class Adoptions {
   }
 
   public void tick() {
-    review(loop.nowMs() >= askHeirsAtMs);
+    boolean due = loop.nowMs() >= askHeirsAtMs && !state.parkedClaims.isEmpty() && batch.writable();
+    askHeirsAtMs = due ? loop.nowMs() + ASK_HEIRS_EVERY_MS : askHeirsAtMs;
+    review(_ -> due);
   }
 
   /**
    * A successor that lacks the run says so when it is asked, as after a reboot. So only a claim
    * that has none needs a timeout.
    */
-  private void review(boolean ask) {
+  private void review(Predicate<Member> ask) {
     servingSinceMs = loop.nowMs() - tickedAtMs > OUTAGE_MS ? loop.nowMs() : servingSinceMs;
     tickedAtMs = batch.writable() ? loop.nowMs() : tickedAtMs;
     if (state.parkedClaims.isEmpty() || !batch.writable()) {
       return;
     }
-    askHeirsAtMs = ask ? loop.nowMs() + ASK_HEIRS_EVERY_MS : askHeirsAtMs;
     for (Claim claim : state.parkedClaims.stream().map(state.claims::get).toList()) {
       TaskRef task = claim.task();
       Member successor = successorOf(claim);
       if (patienceMs(claim) == 0 || (successor == null && leftMs(claim) <= 0)) {
         lose.accept(claim);
-      } else if (successor != null && ask && !pleas.containsKey(task)) {
+      } else if (successor != null && ask.test(successor) && !pleas.containsKey(task)) {
         outbox
             .to(successor.id())
             .checks()
@@ -217,9 +223,9 @@ public final class Adoptions {
   /** The member that has its worker's disk, or an empty folder in place of that. */
   private @Nullable Member successorOf(Claim claim) {
     Claim.Custody custody = requireNonNull(claim.custody());
-    Roster roster = router.view().roster();
-    Member heir = roster.onDisk(custody.disk());
-    return heir != null ? heir : roster.newOn(custody.node());
+    Roster present = router.view().roster();
+    Member heir = present.onDisk(custody.disk());
+    return heir != null ? heir : present.newOn(custody.node());
   }
 
   /** Whether its worker is being restarted, or is back. */

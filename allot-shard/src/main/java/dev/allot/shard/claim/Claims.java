@@ -308,17 +308,13 @@ public final class Claims {
     return outbox.absent(worker);
   }
 
-  /**
-   * Takes back all that was granted to peers that the view no longer has. Answers whether any was.
-   */
-  public boolean fence(View view) {
+  /** Takes back those of the claims whose peers the view no longer has. Answers whether any was. */
+  public boolean fence(View view, List<Claim> concerned) {
     List<Claim> orphans =
-        state.claims.values().stream()
+        concerned.stream()
             .filter(
                 claim ->
-                    claim.holdsSlots()
-                        && claim.gang() == null
-                        && view.member(requireNonNull(claim.worker())) == null)
+                    claim.gang() == null && view.member(requireNonNull(claim.worker())) == null)
             .toList();
     orphans.forEach(this::reclaim);
     gangs.reviewAll();

@@ -66,7 +66,7 @@ public final class ShardState {
   /** The wall times at which the silent workers of its claims became suspects. */
   public final Map<PeerId, Long> suspectedAtMs = new HashMap<>();
 
-  private Set<PeerId> silentWorkers = Set.of();
+  private final ClaimsByWorker byWorker = new ClaimsByWorker();
   private final long firstClaimOfTerm;
 
   public final TaskCache cache;
@@ -260,38 +260,40 @@ public final class ShardState {
     queuesByKey.clear();
   }
 
-  /** Notes which of the claims' workers do not answer. */
-  public void noteSuspects(View view, boolean firstView) {
-    Set<PeerId> silent = new HashSet<>();
-    for (Claim claim : claims.values()) {
-      if (claim.awaitsOutcome()) {
-        PeerId worker = requireNonNull(claim.worker());
-        boolean suspect =
-            claim.gang() == null
-                ? !view.trusts(worker)
-                : !claim.workers().stream().allMatch(view::trusts);
-        if (!suspect && !silentWorkers.contains(worker) && claim.gang() == null) {
-          continue;
-        }
-        boolean mayBeParked =
-            suspect
-                && patienceMs(claim, loop.wallMs() - claim.grantedAtMs(), Claim.Heir.UNKNOWN) > 0;
-        queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
-        if (suspect && claim.gang() == null) {
-          silent.add(worker);
-        }
-      }
-    }
-    silentWorkers = silent;
-    suspectedAtMs.keySet().retainAll(silent);
-    for (PeerId worker : silent) {
+  /**
+   * Notes which of the claims' workers do not answer. Answers the claims that hold slots, and that
+   * this view may mean something new to.
+   */
+  public List<Claim> noteSuspects(View view, boolean firstView) {
+    List<Claim> concerned = new ArrayList<>();
+    for (PeerId worker : byWorker.follow(view.roster())) {
+      List<Claim> own = byWorker.of(worker).stream().map(claims::get).toList();
+      concerned.addAll(own);
       Member member = view.member(worker);
-      if (member != null) {
+      if (view.trusts(worker) || own.stream().noneMatch(Claim::awaitsOutcome)) {
+        suspectedAtMs.remove(worker);
+      } else if (member != null) {
         suspectedAtMs.put(worker, member.sinceMs());
       } else if (firstView) {
         suspectedAtMs.putIfAbsent(worker, loop.wallMs() - USUALLY_SUSPECT_MS);
       }
     }
+    byWorker.gangs().forEach(task -> concerned.add(claims.get(task)));
+    for (Claim claim : concerned) {
+      if (claim.awaitsOutcome()) {
+        boolean suspect = !claim.workers().stream().allMatch(view::trusts);
+        boolean mayBeParked =
+            suspect
+                && patienceMs(claim, loop.wallMs() - claim.grantedAtMs(), Claim.Heir.UNKNOWN) > 0;
+        queueOf(claim.task()).lanePart.meter().silence(claim.number(), suspect, mayBeParked);
+      }
+    }
+    return concerned;
+  }
+
+  /** Whether the meter takes the worker of that claim for silent. */
+  public boolean silent(Claim claim) {
+    return queueOf(claim.task()).lanePart.meter().silent(claim.number());
   }
 
   /**
@@ -411,6 +413,7 @@ public final class ShardState {
   public void setClaim(TaskRef task, @Nullable Claim next) {
     TaskQueue queue = queueOf(task);
     Claim previous = next == null ? claims.remove(task) : claims.put(task, next);
+    byWorker.replace(previous, next);
     if (previous != null) {
       count(queue, previous, -1);
     }

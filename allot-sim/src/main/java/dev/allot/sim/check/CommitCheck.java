@@ -19,6 +19,7 @@ import dev.allot.shard.model.ShardRecord;
 import dev.allot.task.TaskId;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,7 +73,26 @@ public final class CommitCheck implements Observer {
       batch.results().forEach(task -> checkResult(term, task));
       model(batch.shard()).committed(batch.term(), batch.changes(), batch.results());
       check(term, batch.changes());
+    } else if (fact instanceof ShardFacts.Fencing fencing) {
+      fencing.all().stream().filter(Claim::holdsSlots).forEach(claim -> check(fencing, claim));
     }
+  }
+
+  /** A shard looks only at the claims that a view concerns, and this at them all. */
+  private static void check(ShardFacts.Fencing fencing, Claim claim) {
+    View view = fencing.view();
+    boolean removed = claim.workers().stream().anyMatch(worker -> view.member(worker) == null);
+    RECOVERY.require(
+        (!removed && claim.custody() != null) || fencing.concerned().contains(claim),
+        "%s overlooks %s",
+        view,
+        claim);
+    RECOVERY.require(
+        !claim.awaitsOutcome()
+            || fencing.silent().test(claim) != claim.workers().stream().allMatch(view::trusts),
+        "%s overlooks a change of trust in the worker of %s",
+        view,
+        claim);
   }
 
   @Override

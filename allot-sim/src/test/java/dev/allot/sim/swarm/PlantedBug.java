@@ -62,6 +62,11 @@ enum PlantedBug {
       "",
       Promise.PAUSE),
   NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
+  MISS_A_REMOVAL_THAT_FOLLOWS_A_SUSPICION(
+      "shard/state/ClaimsByWorker",
+      ".filter(held::containsKey).forEach(concerned::add)",
+      ".filter(roster::trusts).forEach(concerned::add)",
+      Promise.RECOVERY),
   PARK_NOTHING(
       "shard/claim/Claims", "if (adoptions.park(claim)) {", "if (false) {", Promise.PROGRESS),
   PARK_A_BRIEF_RUN(
@@ -76,7 +81,7 @@ enum PlantedBug {
       "allowanceMs > 0 || absence != null",
       "allowanceMs > 0",
       Promise.ONE_RESULT),
-  NEVER_ASK_A_SUCCESSOR("shard/claim/Adoptions", "&& ask &&", "&& false &&", Promise.PROGRESS),
+  NEVER_ASK_A_SUCCESSOR("shard/claim/Adoptions", "ask.test(successor)", "false", Promise.PROGRESS),
   THAW_BEFORE_THE_ADOPTION(
       "worker/Worker",
       "boolean barred = execution.orphaned() ||",
