@@ -21,7 +21,7 @@ final class BrokenLinks {
   private static final long PROVEN_MS = 2_200;
 
   private final Context context;
-  private final Predicate<PeerId> trusted;
+  private final Predicate<PeerId> shouldAnswer;
   private final Consumer<PeerId> ping;
   private final Map<PeerId, Traffic> links = new LinkedHashMap<>();
 
@@ -37,9 +37,9 @@ final class BrokenLinks {
     }
   }
 
-  BrokenLinks(Context context, Predicate<PeerId> trusted, Consumer<PeerId> ping) {
+  BrokenLinks(Context context, Predicate<PeerId> shouldAnswer, Consumer<PeerId> ping) {
     this.context = context;
-    this.trusted = trusted;
+    this.shouldAnswer = shouldAnswer;
     this.ping = ping;
     context.loop().everyMs(PERIOD_MS, this::review);
   }
@@ -77,7 +77,7 @@ final class BrokenLinks {
   }
 
   private void review() {
-    links.keySet().removeIf(trusted.negate());
+    links.keySet().removeIf(shouldAnswer.negate());
     links.forEach(
         (peer, link) -> {
           if (link.unansweredPings > 0

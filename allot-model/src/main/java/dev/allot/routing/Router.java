@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -48,11 +49,16 @@ public final class Router {
   private final BusyLinks busyLinks;
   private final BrokenLinks brokenLinks;
   private final SilenceWatch silences;
+  private final BooleanSupplier inTouch;
   private View view;
   private boolean lostARelay;
 
   public Router(
-      Context context, View view, BiConsumer<PeerId, Message> local, Consumer<List<PeerId>> doubt) {
+      Context context,
+      View view,
+      BiConsumer<PeerId, Message> local,
+      Consumer<List<PeerId>> doubt,
+      BooleanSupplier inTouch) {
     silences =
         new SilenceWatch(
             context.loop(),
@@ -61,11 +67,12 @@ public final class Router {
     this.context = context;
     this.local = local;
     this.view = view;
+    this.inTouch = inTouch;
     links = new StandingLinks(context);
     standbyLinks = new StandbyLinks(context);
     busyLinks = new BusyLinks(context.loop(), this::openLink);
     brokenLinks =
-        new BrokenLinks(context, this::answers, to -> transmit(to, new RoutingMessage.Ping()));
+        new BrokenLinks(context, this::shouldAnswer, to -> transmit(to, new RoutingMessage.Ping()));
     findOwners();
     links.keep(nextHopsToOwners());
   }
@@ -141,6 +148,14 @@ public final class Router {
   /** Whether the peer is a member that nobody suspects. */
   public boolean answers(PeerId peer) {
     return view.trusts(peer);
+  }
+
+  /**
+   * A worker that is out of touch has no broken link. It would go on to dial every stable peer, and
+   * each of those dials would cost a handshake at the moment when its whole zone returns.
+   */
+  private boolean shouldAnswer(PeerId peer) {
+    return answers(peer) && (!view.isExcerpt() || inTouch.getAsBoolean());
   }
 
   /**

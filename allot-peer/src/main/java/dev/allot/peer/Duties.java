@@ -69,7 +69,7 @@ final class Duties {
     this.clock = clock;
     clock.viewChanged(view);
     context = machine.on(clock);
-    router = new Router(context, view, this::receive, membership::doubt);
+    router = new Router(context, view, this::receive, membership::doubt, membership::inTouch);
     HostAccounts accounts = new HostAccounts(context, runner, router, membership::propose);
     String url = config.ownUrl();
     if (url != null) {

@@ -8,6 +8,8 @@ import dev.allot.membership.message.MembershipMessage.CheckIn;
 import dev.allot.membership.message.MembershipMessage.CheckedIn;
 import dev.allot.view.Member;
 import dev.allot.view.Watchers;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ public final class CheckIns {
   /** Hundreds dial a stand-in at once. If they moved on before their turn, they would dial all. */
   private static final long NEW_LINK_SILENT_AFTER_MS = 3000;
 
+  /** Silent stand-ins take turns, as each open dial costs a handshake once a cut has healed. */
   private static final long RETRY_STAND_IN_MS = 5000;
 
   /**
@@ -48,6 +51,7 @@ public final class CheckIns {
   private long warmAtMs = NEVER;
   private long answeredAtMs;
   private long secondDueAtMs = NEVER;
+  private long retriedAtMs = NEVER;
 
   private static final class Link {
     long sentAtMs = NEVER;
@@ -86,6 +90,7 @@ public final class CheckIns {
     long standInsLeft = Watchers.PER_WORKER + (self.nowMs() - answeredAtMs) / WIDEN_EVERY_MS;
     PeerId briefer = briefer();
     int needed = watchersNeeded();
+    List<Member> silentStandIns = new ArrayList<>();
     for (int rank = 0; rank < ranked.size(); rank++) {
       Member watcher = ranked.get(rank);
       boolean usual = rank < Watchers.PER_WORKER;
@@ -96,16 +101,33 @@ public final class CheckIns {
         links.remove(watcher.id());
         continue;
       }
-      Link link = links.computeIfAbsent(watcher.id(), _ -> new Link());
+      Link link = linkTo(watcher);
       boolean silent = silent(link);
 
       hopeful += silent || watcher.silent() ? 0 : 1;
-      if (!briefer.equals(link.briefer)
-          || heard(link) != link.hears
-          || self.nowMs() - link.sentAtMs >= gapMs(link, usual) - Heartbeats.TICK_MS / 2) {
+      if (!briefer.equals(link.briefer) || heard(link) != link.hears) {
+        checkIn(watcher, link, briefer);
+      } else if (silent && !usual) {
+        silentStandIns.add(watcher);
+      } else if (self.nowMs() - link.sentAtMs >= gapMs(link) - Heartbeats.TICK_MS / 2) {
         checkIn(watcher, link, briefer);
       }
     }
+    retryOneOf(silentStandIns, briefer);
+  }
+
+  private void retryOneOf(List<Member> standIns, PeerId briefer) {
+    Member next =
+        standIns.stream().min(Comparator.comparingLong(each -> linkTo(each).sentAtMs)).orElse(null);
+    if (next != null
+        && self.nowMs() - Math.max(retriedAtMs, linkTo(next).sentAtMs) >= RETRY_STAND_IN_MS) {
+      retriedAtMs = self.nowMs();
+      checkIn(next, linkTo(next), briefer);
+    }
+  }
+
+  private Link linkTo(Member watcher) {
+    return links.computeIfAbsent(watcher.id(), _ -> new Link());
   }
 
   private int watchersNeeded() {
@@ -131,9 +153,9 @@ public final class CheckIns {
     return PeerId.ANY;
   }
 
-  private long gapMs(Link link, boolean usual) {
+  private long gapMs(Link link) {
     if (silent(link)) {
-      return usual ? PERIOD_MS : RETRY_STAND_IN_MS;
+      return PERIOD_MS;
     }
     // More packets tell sooner whether this machine keeps losing them.
     return link.unansweredSinceMs == NEVER && self.loss() != PacketLoss.Degree.SOME
