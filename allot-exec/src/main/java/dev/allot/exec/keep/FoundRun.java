@@ -12,6 +12,7 @@ import dev.allot.exec.linux.Descriptor;
 import dev.allot.exec.output.OutputPipe;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -61,7 +62,8 @@ public final class FoundRun {
     if (outcome == null && saved.get(Slot.PROGRESS) == null) {
       throw new IOException("it had been told to end");
     }
-    if (outcome == null && ending == null && saved.get(Slot.BAR) != null) {
+    byte[] bar = saved.get(Slot.BAR);
+    if (outcome == null && ending == null && bar != null && !Arrays.equals(bar, KeptRun.HAS_GAP)) {
       throw new IOException("it was being killed");
     }
     if (outcome == null && ending == null && saved.get(Slot.BUSY) != null) {

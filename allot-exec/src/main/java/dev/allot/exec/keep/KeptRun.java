@@ -32,6 +32,9 @@ public final class KeptRun implements RunHandle {
   private static final byte[] SET = {1};
   private static final byte[] EMPTY = {};
 
+  /** A bar for 0.9.0 alone, which would hang at a gap in the output, or pass it off as zeros. */
+  static final byte[] HAS_GAP = {2};
+
   private final Executor background;
   private final Log log;
 
@@ -50,6 +53,7 @@ public final class KeptRun implements RunHandle {
   private @Nullable Steps steps;
   private byte[] mainReply = EMPTY;
   private int calls;
+  private boolean hasGap;
   private boolean sealed;
   private boolean hasProgress;
   private boolean detached;
@@ -116,6 +120,7 @@ public final class KeptRun implements RunHandle {
   public synchronized void begin(byte[] claim) {
     try {
       saved = barred ? null : new RunSlots(Descriptor.inMemory("allot-run"));
+      put(Slot.BAR, hasGap ? HAS_GAP : EMPTY);
       put(Slot.CLAIM, claim);
       put(Slot.MAIN_REPLY, mainReply);
       put(Slot.BUSY, calls > 0 ? SET : EMPTY);
@@ -214,6 +219,14 @@ public final class KeptRun implements RunHandle {
     stopIfLeft();
     barred = true;
     put(Slot.BAR, SET);
+  }
+
+  /** Comes before any file says so. */
+  public synchronized void mayHaveGap() {
+    hasGap = true;
+    if (!barred) {
+      put(Slot.BAR, HAS_GAP);
+    }
   }
 
   /** Until {@link #endCall}, it depends on what only this process knows. It waits while sealed. */

@@ -56,6 +56,7 @@ public final class OutputLog {
   private final List<Waiting> waiting = new ArrayList<>(0);
   private @Nullable OutputFile file;
   private volatile @Nullable Runnable onRoom;
+  private volatile Runnable onGap = () -> {};
   private volatile long heldSinceMs;
   private volatile long earlierHeldMs;
   private long readUpTo;
@@ -139,6 +140,15 @@ public final class OutputLog {
     return file == null && !behind;
   }
 
+  /** All of the stream, or null if it has come to need a file. */
+  synchronized byte @Nullable [] onlyInMemory() {
+    return isInMemory() ? tail.bytes() : null;
+  }
+
+  synchronized boolean hasEnded() {
+    return ended;
+  }
+
   synchronized boolean isBehind() {
     return behind;
   }
@@ -172,9 +182,15 @@ public final class OutputLog {
   /** Goes on from that offset, if it has not come so far. What lies between is lost. */
   synchronized void skipTo(long offset) {
     if (offset > tail.totalBytes()) {
+      onGap.run();
       tail.skipTo(offset);
       catchUp();
     }
+  }
+
+  /** The action runs before each gap that its file may get. */
+  void beforeGap(Runnable action) {
+    onGap = action;
   }
 
   /** Runs the action once, on a thread of the store. */
@@ -307,6 +323,7 @@ public final class OutputLog {
   }
 
   private void failed(IOException cause) {
+    onGap.run();
     behind = true;
     retryAtMs = clock.millis() + RETRY_MS;
     log.sayRarely("output", "a task's output is not kept while this lasts: " + cause);

@@ -12,6 +12,11 @@ public record RunOutput(Runner.Launch launch, OutputLog stdout, OutputLog stderr
     return stream == Output.Stream.STDOUT ? stdout : stderr;
   }
 
+  public void beforeGap(Runnable action) {
+    stdout.beforeGap(action);
+    stderr.beforeGap(action);
+  }
+
   /** Bounded, or a slow reader would lift the task's time limit. */
   public long heldBackMs() {
     return Math.min(stdout.heldBackMs() + stderr.heldBackMs(), MOST_HELD_BACK_MS);

@@ -142,6 +142,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     this.launch = launch;
     clock = new OwnClock(leaseTimer.inTouch(), this::keptFromCpuMs);
     output = outputs.create(launch, clock);
+    output.beforeGap(kept::mayHaveGap);
     this.loop = loop;
   }
 

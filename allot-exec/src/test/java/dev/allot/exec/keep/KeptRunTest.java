@@ -22,6 +22,7 @@ import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.TaskUser;
 import dev.allot.exec.isolation.Isolation;
 import dev.allot.exec.limit.Cgroup;
+import dev.allot.exec.linux.Descriptor;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -241,6 +242,28 @@ class KeptRunTest extends RunnerCase {
     crash(Kind.ENDED, LONG_MS, "seq 5000; : >ready; " + AWAIT_GO + "echo last");
 
     assertThat(takeOver().exit().join().output()).endsWith("5000\nlast\n");
+  }
+
+  @Test
+  void aRunWhoseOutputHasAGapGoesOnButNotInTheLastRelease() throws Exception {
+    Path output = folder.resolve("pool/peer/data/tasks/output");
+    Folders.wipe(output);
+    Files.createFile(output);
+    crash(Kind.PLAIN, LONG_MS, "seq 100000; : >ready; " + AWAIT_GO + "echo last");
+
+    Path socket =
+        Folders.list(cellsFolders().getFirst()).stream()
+            .filter(file -> file.toString().endsWith(Holder.SUFFIX))
+            .findAny()
+            .orElseThrow();
+    Holder.Reached copies = Holder.reach(socket);
+    byte[] bar = new RunSlots(copies.held().getFirst()).get(RunSlots.Slot.BAR);
+    copies.held().forEach(Descriptor::close);
+    copies.vigil().close();
+    copies.holder().listener().close();
+
+    assertThat(takeOver().exit().join().output()).endsWith("100000\nlast\n");
+    assertThat(bar).isNotNull();
   }
 
   @Test
