@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import subprocess
 import time
 from typing import Any
 from unittest import expectedFailure
@@ -79,14 +80,16 @@ class LostOutput(OutputCase):
         away.rename(self.store)
         self.assertEqual(self.allot("logs", task_id).encode(), PRINTED)
 
-    @expectedFailure  # Output gets a file only beyond 4 KiB.
     def test_brief_output_outlasts_a_crash_that_ends_its_task(self) -> None:
         command = ["sh", "-c", "echo begun; exec sleep 600"]
         [sent] = self.client.submit([TaskRequest("a", command, at_most_once=True, suspend=False)])
         assert sent.id
         wait_until(lambda: self.client.task(str(sent.id)).state == "running")
-        wait_until(lambda: self.allot("logs", str(sent.id)))
+        wait_until(lambda: any(p.stat().st_size for p in self.folder.rglob("*.out.draft")))
         self.kill_peer(self.index_of_peer(sent.id))
         self.allot("up")
         self.client.wait(sent.id)
-        self.assertEqual(self.allot("logs", sent.id), "begun\n")
+        # Nobody knows whether it had printed more.
+        with self.assertRaises(subprocess.CalledProcessError) as cut:
+            self.allot("logs", sent.id)
+        self.assertEqual(cut.exception.output, "begun\n")

@@ -25,17 +25,19 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The output of this peer's runs, while they run and after. Output that fits in a result is served
- * from there, and never has a file. It stays in memory until that result is known to be recorded,
- * and gets a file after all if no such word comes soon.
+ * from there, and has only a draft on the disk. It stays in memory until that result is known to be
+ * recorded, and gets a file after all if no such word comes soon.
  */
 public final class OutputStore implements AutoCloseable {
   public static final long BUDGET_BYTES = 1L << 30;
@@ -52,6 +54,7 @@ public final class OutputStore implements AutoCloseable {
   }
 
   private final OutputArchive archive;
+  private final OutputDrafts drafts;
   private final AwaitedOutput awaited;
   private final InstantSource clock;
   private final Log log;
@@ -75,6 +78,13 @@ public final class OutputStore implements AutoCloseable {
     this.log = log;
     awaited = new AwaitedOutput(() -> Instant.EPOCH.plusNanos(inTouch.read()));
     archive = new OutputArchive(folder, budgetBytes, clock);
+    drafts =
+        new OutputDrafts(
+            running.values(),
+            (run, stream) ->
+                archive.prepare(
+                    run.launch().lane(), fileName(run.launch(), stream) + OutputDrafts.SUFFIX),
+            log);
     var _ = keeper.scheduleWithFixedDelay(this::wake, WAKE_PERIOD_MS, WAKE_PERIOD_MS, MILLISECONDS);
     var _ = keeper.scheduleWithFixedDelay(this::expire, 0, EXPIRY_PERIOD_MS, MILLISECONDS);
   }
@@ -102,6 +112,7 @@ public final class OutputStore implements AutoCloseable {
 
   public void begin(RunOutput output) {
     running.put(Attempt.of(output.launch()), output);
+    drafts.watch();
   }
 
   /** May write to the disk. */
@@ -241,11 +252,12 @@ public final class OutputStore implements AutoCloseable {
 
   /** Before data format 4, a file was named by its task's id alone. */
   private Runner.@Nullable Output readFile(TaskName task, int attempt, OutputQuery query) {
-    Runner.Output piece =
-        archive.read(task.lane(), fileName(task, attempt, query.stream()), query.offset());
-    return piece != null
-        ? piece
-        : archive.read(task.lane(), fileName(task.id(), attempt, query.stream()), query.offset());
+    String name = fileName(task, attempt, query.stream());
+    return Stream.of(name, name + OutputDrafts.SUFFIX, fileName(task.id(), attempt, query.stream()))
+        .map(each -> archive.read(task.lane(), each, query.offset()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   void expire() {
@@ -261,6 +273,7 @@ public final class OutputStore implements AutoCloseable {
   public void close() {
     held.keySet().forEach(this::keep);
     keeper.shutdown();
+    drafts.close();
   }
 
   void wake() {

@@ -397,6 +397,31 @@ class OutputTest {
     }
   }
 
+  @Test
+  void shortOutputOfARunningTaskOutlastsACrashAndLeavesNoFileOtherwise() throws Exception {
+    OutputStore store = open();
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a")));
+    String printed = "";
+    for (String line : List.of("begun\n", "half done\n")) {
+      var _ = run.stdout().append(UTF_8.encode(line));
+      printed += line;
+      String all = printed;
+      TestRunner.await(() -> afterACrash().equals(all));
+    }
+    assertThat(read(open(), "task", printed.length())).isNull();
+
+    store.end(run, true);
+    store.forget("task", 1);
+    TestRunner.await(() -> afterACrash().isEmpty());
+  }
+
+  private String afterACrash() {
+    try (var next = new OutputStore(folder, 1 << 20, () -> now, inTouch, new Log(_ -> {}))) {
+      Runner.Output piece = read(next, "task", 0);
+      return piece == null ? "" : new String(piece.bytes(), UTF_8);
+    }
+  }
+
   private OutputStore open() {
     return open(OutputStore.BUDGET_BYTES);
   }
@@ -411,7 +436,9 @@ class OutputTest {
 
   private List<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(Files::isRegularFile).toList();
+      return all.filter(
+              file -> Files.isRegularFile(file) && !file.toString().endsWith(OutputDrafts.SUFFIX))
+          .toList();
     }
   }
 

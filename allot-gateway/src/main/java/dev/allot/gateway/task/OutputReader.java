@@ -174,7 +174,10 @@ public final class OutputReader {
       reply.fail(
           new ApiError(
               ApiError.Code.NOT_FOUND,
-              "the output of attempt " + attempt + " has expired, or is gone with its peer"));
+              (query.offset() > 0 ? "any further" : "the")
+                  + " output of attempt "
+                  + attempt
+                  + " has expired, or is gone with its peer"));
     }
   }
 
