@@ -1190,7 +1190,7 @@ paths:
   /v1/backup/objects/small:
     post:
       operationId: smallBackupObjects
-      summary: Those of these objects that the store has in at most 32 KiB.
+      summary: Those of these objects that the store or a peer has in at most 32 KiB.
       requestBody:
         required: true
         content:
@@ -1198,10 +1198,10 @@ paths:
             schema: {type: object, required: [keys], properties: {keys: {type: array, maxItems: 100, items: {type: string}}}}
       responses:
         "200":
-          description: The bytes of each by its key. The others must be asked for alone.
+          description: The bytes of each by its key, and the keys of output that its peer has `dropped` for good. The others must be asked for alone.
           content:
             application/json:
-              schema: {type: object, required: [objects], properties: {objects: {type: object, additionalProperties: {type: string, contentEncoding: base64}}}}
+              schema: {type: object, required: [objects, dropped], properties: {objects: {type: object, additionalProperties: {type: string, contentEncoding: base64}}, dropped: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Failure"}
     put:
       operationId: putSmallBackupObjects

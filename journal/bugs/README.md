@@ -10,8 +10,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| Q1, Q4 | [Output is lost with a disk, or in a crash.](../limits-that-were-bugs.md) | `test_stored_output.py` |
-| storm-3 and storm-6 of 0.9.0, in part | An earlier attempt's output is [given up](parked-attempts-output-was-given-up.md), or [disowned after a restore](adoption-disowned-stored-output.md). | `FileDeskTest`, `StoredOutputTest` |
+| Q1 | [Output is lost with a disk.](../limits-that-were-bugs.md) | `test_stored_output.py` |
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
 | heavy-2, in part | [A limited job leaves slots idle.](a-limited-job-left-slots-idle.md) | `UnkeptJobRulesStoriesTest` |
 | carry-14 | [A host without its domain is not found.](a-short-host-name-waits-for-ever.md) | `test_open_bugs.py` |
@@ -67,11 +66,10 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Why there is no test |
 | --- | --- | --- |
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
-| vault-5 and vault-6, in part | [A backup lacks a stopped peer's output](backup-of-a-full-store-lacked-attempts.md), and [an old client leaves the store shut](old-clients-restore-left-the-store-shut.md). | None has been written for the first. The second needs a client of 0.9.0. |
-| | [Output with a gap](../gaps-in-output.md) is called nowhere, and may hang 0.9.0 after going back. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
+| vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | None has been written for the first. The second needs a client of 0.9.0. |
+| | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
 | | An ended task that awaits the store counts toward its cap, and a health check on a late mount keeps the unit down. | None has been written. |
 | caller-17, in part | An array's other elements run beside a conflict. | `ArrayStoriesTest` requires that the answer says so. |
-| vault-2, in part | [Backups fail while a peer has dropped output.](backups-failed-while-results-expired.md) | It is known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
 | | A notify program that ends by `kill 0` is run again, a hung health check outlives its peer, and a peer's next process does not know of [a task that cannot be killed](unkillable-process-lost-its-gpu.md). | None has been written. |

@@ -14,7 +14,7 @@ import warnings
 import zipfile
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import IO
 
@@ -33,27 +33,24 @@ _MOST_PAGE_BYTES = 16 << 20
 _MOST_OBJECTS_INSIDE = 1_000_000
 _FINISHED = 2**31 - 1
 _TRIES_PER_SHARD = 10
+_DAMAGE = (zipfile.BadZipFile, zlib.error, EOFError, LookupError, RuntimeError, ValueError)
 
 
 def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None:
     path = path.resolve()
     folder = _Folder(path) if path.is_dir() else None
+    last = path
     if folder:
-        number = max(_backups_in(path), default=(0, path))[0] + 1
+        number, last = max(_backups_in(path), default=(0, path))
         date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
         # The random part keeps two backups that begin together from replacing each other.
-        path /= f"{number:06}-{date}-{uuid.uuid4().hex[:8]}.backup"
+        path /= f"{number + 1:06}-{date}-{uuid.uuid4().hex[:8]}.backup"
     elif path.exists() and not path.is_file():
         raise ValueError(f"{path} is not a plain file or a folder")
-    with _draft(path) as (file, keep_as):
-        manifest = _write(transport, file, folder, files, skip_lost)
-        gap = manifest.get("gap")
-        if gap and not skip_lost and path.exists():
-            # The backup that it would replace may have the last copy of what this one lacks.
-            path = path.with_name(f"{path.name}.incomplete")
-        keep_as(path)
+    with _draft(path) as file, closing(_Earlier(last)) as earlier:
+        manifest = _write(transport, file, folder, earlier, files, skip_lost)
     _sync(path.parent)
-    if gap:
+    if gap := manifest.get("gap"):
         lack = (
             f"the backup was saved to {path} and can be restored, but it lacks {gap['objects']} of"
             f" its objects, which neither the file store nor a peer gave: {', '.join(gap['keys'])}"
@@ -76,18 +73,15 @@ def _backups_in(folder: Path) -> list[tuple[int, Path]]:
 
 
 @contextmanager
-def _draft(path: Path) -> Iterator[tuple[IO[bytes], Callable[[Path], None]]]:
-    """A file beside that path, and a function that syncs it and gives it its name."""
+def _draft(path: Path) -> Iterator[IO[bytes]]:
+    """A file that gets that name once it is whole and synced."""
     descriptor, partial = tempfile.mkstemp(".partial", f"{path.name}.", path.parent)
-
-    def keep_as(name: Path) -> None:
-        file.flush()
-        os.fsync(descriptor)
-        Path(partial).replace(name)
-
     try:
         with os.fdopen(descriptor, "wb") as file:
-            yield file, keep_as
+            yield file
+            file.flush()
+            os.fsync(descriptor)
+        Path(partial).replace(path)
     finally:
         Path(partial).unlink(missing_ok=True)
 
@@ -118,14 +112,39 @@ class _Folder:
                 folder.mkdir(0o700, exist_ok=True)
                 _sync(folder.parent)
         if self.get(digest) is None:
-            with _draft(path) as (file, keep_as):
+            with _draft(path) as file:
                 file.write(data)
-                keep_as(path)
 
     def sync(self) -> None:
         """Makes the names last, also those that an interrupted backup has left."""
         for folder in self._root.glob("objects/??"):
             _sync(folder)
+
+
+class _Earlier:
+    """What is damaged in it must not keep a sound backup from taking its place."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._archive: zipfile.ZipFile | None = None
+        self._manifest: Json = {}
+
+    def objects(self) -> Iterator[tuple[str, str]]:
+        if self._path.is_file():
+            with suppress(*_DAMAGE):
+                self._archive = zipfile.ZipFile(self._path)
+                self._manifest = json.loads(self._archive.read(_MANIFEST))
+                yield from _objects(self._archive, self._manifest)
+
+    def get(self, digest: str) -> bytes | None:
+        with suppress(*_DAMAGE):
+            if self._archive:
+                return _object(self._archive, self._manifest, self._path, digest)
+        return None
+
+    def close(self) -> None:
+        if self._archive:
+            self._archive.close()
 
 
 class _Archive:
@@ -151,7 +170,12 @@ class _Archive:
 
 
 def _write(
-    transport: Transport, file: IO[bytes], folder: _Folder | None, files: bool, skip_lost: bool
+    transport: Transport,
+    file: IO[bytes],
+    folder: _Folder | None,
+    earlier: _Earlier,
+    files: bool,
+    skip_lost: bool,
 ) -> Json:
     head = _head(transport)
     pool, begun_at_ms = head["pool"], head["taken_at_ms"]
@@ -168,7 +192,7 @@ def _write(
     with (
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
         _backup_files.lease(transport) if files and head.get("has_file_store") else nullcontext(),
-        closing(_backup_files.Saver(transport, folder or _Archive(archive))) as objects,
+        closing(_backup_files.Saver(transport, folder or _Archive(archive), earlier)) as objects,
     ):
         parts = [_save_shard(read, pool, n, archive) for n in range(1, head["shards"])]
         head = _head(transport, pool)
@@ -323,7 +347,7 @@ def _checked(file: IO[bytes], path: Path, files: bool) -> tuple[zipfile.ZipFile,
                     raise ValueError(f"a page of {part['entry']} does not match its checksum")
         for _, digest in _objects(archive, manifest) if files else ():
             _object(archive, manifest, path, digest)
-    except (zipfile.BadZipFile, zlib.error, EOFError, LookupError, RuntimeError, ValueError) as e:
+    except _DAMAGE as e:
         raise ValueError(f"{path} is cut short or damaged, or is no backup: {e}") from e
     return archive, manifest
 

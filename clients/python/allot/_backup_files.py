@@ -48,6 +48,14 @@ class Sink(Protocol):
     def put(self, digest: str, data: bytes) -> None: ...
 
 
+class Earlier(Protocol):
+    """The backup before this one. It may have the last copy of what the pool has lost."""
+
+    def objects(self) -> Iterator[tuple[str, str]]: ...
+
+    def get(self, digest: str) -> bytes | None: ...
+
+
 def digest_of(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
@@ -92,12 +100,14 @@ class Saver:
     Their keys wait in a temporary database, so its memory does not grow with the pool.
     """
 
-    def __init__(self, transport: Transport, sink: Sink) -> None:
+    def __init__(self, transport: Transport, sink: Sink, earlier: Earlier) -> None:
         # Some builds of Python lack it, and must still run tasks.
         import sqlite3
 
         self._transport = transport
         self._sink = sink
+        self._earlier = earlier
+        self._knows_earlier = False
         self._reads_many = True
         self._long_lists = threading.Semaphore(_LONG_LISTS_AT_ONCE)
         self._lock = threading.Lock()
@@ -106,6 +116,7 @@ class Saver:
             """PRAGMA journal_mode = OFF;
             CREATE TABLE due (round, key, need, PRIMARY KEY (round, key)) WITHOUT ROWID;
             CREATE TABLE saved (key PRIMARY KEY, digest) WITHOUT ROWID;
+            CREATE TABLE earlier (key PRIMARY KEY, digest) WITHOUT ROWID;
             CREATE TABLE lacking (key PRIMARY KEY) WITHOUT ROWID;"""
         )
 
@@ -156,35 +167,60 @@ class Saver:
     def _copy_small(self, batch: list[_Due]) -> list[_Due]:
         """Returns those that must be asked for alone."""
         asked = [due for due in batch if not self._take_from_sink(due)]
-        if not asked or not self._reads_many:
-            return asked
-        body = json.dumps({"keys": [due.key for due in asked]}).encode()
-        reply = self._unless_absent("POST", f"{_OBJECTS}/small", body)
-        # A peer of 0.9.0 lacks the call, and serves backups until the pool has been rolled.
-        self._reads_many = reply is not None
-        given = reply["objects"] if reply else {}
+        given = self._read_many(asked)
+        rest = []
         for due in asked:
-            if due.key in given:
-                self._keep(due, base64.b64decode(given[due.key]))
-        return [due for due in asked if due.key not in given]
+            if due.key in given["objects"]:
+                self._keep(due, base64.b64decode(given["objects"][due.key]))
+            elif _is_dropped(due, given):
+                self._take_from_earlier(due)
+            else:
+                rest.append(due)
+        return rest
+
+    def _read_many(self, asked: list[_Due]) -> Json:
+        reply = None
+        if asked and self._reads_many:
+            body = json.dumps({"keys": [due.key for due in asked]}).encode()
+            reply = self._unless_absent("POST", f"{_OBJECTS}/small", body)
+            # A peer of 0.9.0 lacks the call, and serves backups until the pool has been rolled.
+            self._reads_many = reply is not None
+        return reply or {"objects": {}, "dropped": []}
 
     def _copy_alone(self, due: _Due) -> None:
         with self._turn(due):
-            if self._fetch(due) is not None:
+            if self._fetch(due) is not None or self._take_from_earlier(due):
                 return
-        lane = _lane_of(due.key)
         # A resend may have given a lost set another with the same content.
-        stand_in = due._replace(key=f"{lane}/stand-ins/{due.key[-64:]}")
-        if 0 < due.round < _LAST_ROUND - 1 and (other := self._fetch(stand_in)):
-            self._add([_key(lane, "sets", other.decode())], due.need, due.round)
-        elif _NEEDS[due.need] != "optional" and not self._has_expired(due.key):
+        stand_in = due._replace(key=f"{_lane_of(due.key)}/stand-ins/{due.key[-64:]}")
+        takes_stand_in = 0 < due.round < _LAST_ROUND - 1
+        if takes_stand_in and (self._fetch(stand_in) or self._take_from_earlier(stand_in)):
+            return
+        if _NEEDS[due.need] != "optional" and not self._has_expired(due):
             with self._lock:
                 self._keys.execute("REPLACE INTO lacking VALUES (?)", (due.key,))
 
-    def _has_expired(self, key: str) -> bool:
-        """No lease keeps the output on a peer, which goes with its result."""
-        if output := re.search("/output/([^.]+)", key):
-            return self._unless_absent("GET", f"/v1/tasks/{output[1]}", None) is None
+    def _take_from_earlier(self, due: _Due) -> bool:
+        with self._lock:
+            if not self._knows_earlier:
+                self._knows_earlier = True
+                self._keys.executemany(
+                    "REPLACE INTO earlier VALUES (?, ?)", self._earlier.objects()
+                )
+            query = "SELECT digest FROM earlier WHERE key = ?"
+            listed = self._keys.execute(query, (due.key,)).fetchone()
+        if listed is None or (data := self._earlier.get(listed[0])) is None:
+            return False
+        self._keep(due, data)
+        return True
+
+    def _has_expired(self, due: _Due) -> bool:
+        """No lease keeps the output on a peer, which drops it in time, and goes with its result."""
+        if output := re.search("/output/([^.]+)", due.key):
+            return (
+                _is_dropped(due, self._read_many([due]))
+                or self._unless_absent("GET", f"/v1/tasks/{output[1]}", None) is None
+            )
         return False
 
     def _turn(self, due: _Due) -> AbstractContextManager[object]:
@@ -228,6 +264,11 @@ class Saver:
             self._add(list(_named_by(_lane_of(due.key), due.key, data)), due.need, due.round)
 
 
+def _is_dropped(due: _Due, given: Json) -> bool:
+    """No later backup could get it, and the pool never said that it was stored."""
+    return _NEEDS[due.need] != "required" and due.key in given["dropped"]
+
+
 def _digest_in(key: str) -> str | None:
     is_named = re.fullmatch("[0-9a-f]{64}", key[-64:]) and "/stand-ins/" not in key
     return key[-64:] if is_named else None
@@ -241,6 +282,8 @@ def _named_by(lane: str, key: str, data: bytes) -> Iterator[str]:
     if "/sets/" in key:
         for entry in json.loads(data)["entries"]:
             yield from (_key(lane, "pieces", piece) for piece in entry.get("pieces") or [])
+    elif "/stand-ins/" in key:
+        yield _key(lane, "sets", data.decode())
     elif "/pins/" in key:
         tasks = json.loads(data)["tasks"]
         yield from (_key(lane, "sets", task["set"]) for task in tasks if task.get("set"))

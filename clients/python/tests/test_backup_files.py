@@ -16,7 +16,7 @@ import unittest
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 from unittest import mock
 
 from allot import AllotError, Client, TaskRequest, _backup_files
@@ -289,11 +289,6 @@ class BackupFilesTest(unittest.TestCase):
             pool.backup(self.folder / "python.backup")
         for name in "java.backup", "python.backup":
             self.assertRegex(self.allot("restore", "--check", name, code=1), f"without 1.*{first}")
-        kept = {path: path.read_bytes() for path in self.folder.glob("*.backup")}
-        self.assertIn("java.backup.incomplete", self.allot("backup", "java.backup", code=1))
-        with self.assertRaisesRegex(AllotError, "python.backup.incomplete"):
-            pool.backup(self.folder / "python.backup")
-        self.assertEqual({path: path.read_bytes() for path in kept}, kept)
         self.allot("backup", "bare.backup", "--without-files")
         with zipfile.ZipFile(self.folder / "bare.backup") as archive:
             self.assertEqual(json.loads(archive.read("manifest.json"))["files"], "none")
@@ -311,21 +306,63 @@ class BackupFilesTest(unittest.TestCase):
         self.allot("backup", "nightly")
         self.allot("restore", "--check", "nightly")
 
-    def test_the_last_copy_of_a_failed_tasks_input_is_not_replaced(self) -> None:
+    def test_a_backup_takes_what_the_pool_has_lost_from_the_one_that_it_replaces(self) -> None:
         pool = self.found()
         sent = pool.files("a").send_as({"input": b"sent\n"})
         pool.run(TaskRequest("a", ["false"], send=[sent]))
-        whole = self.folder / "pool.backup"
-        pool.backup(whole)
-        before = whole.read_bytes()
-        [piece] = self.store.glob("lanes/*/pieces/*/*")
-        piece.unlink()
+        java, python = self.folder / "java.backup", self.folder / "python.backup"
+        pool.backup(java)
+        pool.backup(python)
+        before = objects_of(java)
+        for kind in "pieces", "sets":
+            [lost] = self.store.glob(f"lanes/*/{kind}/*/*")
+            lost.unlink()
+        self.collect(pool, "later")
 
-        self.assertIn("pool.backup.incomplete", self.allot("backup", "pool.backup", code=1))
-        with self.assertRaisesRegex(AllotError, "pool.backup.incomplete"):
-            pool.backup(whole)
+        self.allot("backup", "java.backup")
+        pool.backup(python)
 
-        self.assertEqual(whole.read_bytes(), before)
+        for backup in java, python:
+            self.assertLess(before, objects_of(backup))
+            self.assertIn("is whole", self.allot("restore", "--check", str(backup)))
+
+    def test_output_is_a_gap_while_its_peer_is_away_and_not_once_that_has_dropped_it(self) -> None:
+        pool = self.found(store=False)
+        flaky = ["sh", "-c", "seq 30000; [ $ALLOT_ATTEMPT = 2 ]"]
+        addresses = free_addresses(2)
+        worker = [*map(str, cast(list[str], self.peers[0].args)), "--worker-only", "--label", "w"]
+        for option, value in zip(
+            ("--data", "--listen", "--http"), ("data/w", *addresses), strict=True
+        ):
+            worker[worker.index(option) + 1] = value
+
+        def start_worker() -> None:
+            self.peers.append(
+                subprocess.Popen(
+                    worker, cwd=self.folder, env=self.environment, stderr=subprocess.DEVNULL
+                )
+            )
+            pool.run(TaskRequest("a", ["true"], needs=["w"]))
+
+        start_worker()
+        task = pool.run(TaskRequest("a", flaky, retries=1, needs=["w"]))
+        self.allot("backup", "kept.backup")
+        self.allot("backup", "nightly/")
+        self.peers[-1].kill()
+
+        self.assertIn(f"{task.accepted_at_ms}_1.stdout", self.allot("backup", "new", code=1))
+        for backup in "kept.backup", "nightly":
+            self.allot("backup", backup)
+            pool.backup(self.folder / backup)
+        self.assertEqual(len(objects_of(self.folder / "kept.backup")), 3)
+
+        for file in (self.folder / "data/w").rglob("*.[12].out"):
+            file.unlink()
+        start_worker()
+        self.allot("backup", "new")
+        pool.backup(self.folder / "python.backup")
+        for backup in "new", "python.backup":
+            self.assertIn("is whole", self.allot("restore", "--check", backup))
 
     def test_output_that_expires_during_a_backup_is_no_gap(self) -> None:
         pool = self.found(store=False)

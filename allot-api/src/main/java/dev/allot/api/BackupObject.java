@@ -6,9 +6,9 @@ public record BackupObject(String key, Need need) {
   public enum Need {
     /** The pool has said that it is stored, so it is lost. */
     REQUIRED,
-    /** It may never have been stored, or only a peer that is away may have it. */
+    /** It may never have been stored. It is a gap unless its peer has dropped it. */
     WANTED,
-    /** Most tasks have none, so the backup is whole without it. */
+    /** The pool gave it up with its peer, so the backup is whole without it. */
     OPTIONAL
   }
 }

@@ -219,6 +219,14 @@ public record Task(
         && result.reason().startsWith(SKIPPED);
   }
 
+  /** The last one that had this attempt. Null if there was no such attempt. */
+  public @Nullable String peerOf(int attempt) {
+    if (attempt == attempts && result != null && result.peer() != null) {
+      return result.peer();
+    }
+    return peers == null || attempt < 1 || attempt > peers.size() ? null : peers.get(attempt - 1);
+  }
+
   /** Whether that peer has this running task, or a part of it. */
   public boolean runsOn(String peer) {
     return members != null ? members.contains(peer) : peers != null && peers.getLast().equals(peer);

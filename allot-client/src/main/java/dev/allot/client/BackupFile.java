@@ -97,7 +97,7 @@ public final class BackupFile implements Closeable {
     int take(byte[] page);
   }
 
-  private BackupFile(ZipFile zip, Path folder) throws IOException {
+  private BackupFile(ZipFile zip, Path folder, boolean checksAll) throws IOException {
     beside = new ObjectFolder(folder);
     this.zip = zip;
     manifest = PeerReply.JSON.readValue(readWhole(MANIFEST), Manifest.class);
@@ -109,10 +109,12 @@ public final class BackupFile implements Closeable {
     if (manifest.head().state() == null || !BackupChecksum.holdsFor(manifest.head().state())) {
       throw new ZipException("its head does not match its checksum");
     }
-    for (Part part : manifest.shards()) {
-      checkPages(part);
+    if (checksAll) {
+      for (Part part : manifest.shards()) {
+        checkPages(part);
+      }
+      forEachPart(part -> objects += part.size());
     }
-    forEachPart(part -> objects += part.size());
   }
 
   /** The archive's own sums miss what was damaged before it was written. */
@@ -146,10 +148,18 @@ public final class BackupFile implements Closeable {
 
   /** As {@link #open}, so that a damaged object does not take the shards' rows with it. */
   public static BackupFile openWithObjectsUnchecked(Path file) throws IOException {
+    return open(file, true);
+  }
+
+  /**
+   * Unless it {@code checksAll}, it is only good for objects, each of which is checked when read.
+   */
+  static BackupFile open(Path file, boolean checksAll) throws IOException {
     if (Files.isDirectory(file)) {
-      return openWithObjectsUnchecked(
+      return open(
           newestIn(file)
-              .orElseThrow(() -> new IOException("the folder " + file + " has no backup")));
+              .orElseThrow(() -> new IOException("the folder " + file + " has no backup")),
+          checksAll);
     }
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IOException(
@@ -158,7 +168,7 @@ public final class BackupFile implements Closeable {
     try {
       ZipFile zip = new ZipFile(file.toFile());
       try {
-        return new BackupFile(zip, requireNonNull(file.toRealPath().getParent()));
+        return new BackupFile(zip, requireNonNull(file.toRealPath().getParent()), checksAll);
       } catch (IOException e) {
         zip.close();
         throw e;

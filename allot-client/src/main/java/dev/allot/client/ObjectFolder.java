@@ -32,7 +32,7 @@ record ObjectFolder(Path root) implements ObjectSaver.Sink {
     if (get(digest) == null) {
       Path file = root.resolve(nameOf(digest));
       SyncedFiles.makeFolder(requireNonNull(file.getParent()));
-      var _ = SyncedFiles.writeUnlisted(file, out -> out.write(bytes), () -> file);
+      SyncedFiles.writeUnlisted(file, out -> out.write(bytes));
     }
   }
 

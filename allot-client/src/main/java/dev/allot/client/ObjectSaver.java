@@ -71,18 +71,21 @@ final class ObjectSaver implements Closeable {
   /** A line has a key, a blank and its digest. */
   private final SortedSpool saved;
 
+  private final Misses misses;
   private final Semaphore longLists = new Semaphore(LONG_LISTS_AT_ONCE);
   private final List<String> firstLacking = new ArrayList<>();
   private long lacking;
   private volatile boolean readsMany = true;
 
-  ObjectSaver(Failover failover, Sink sink, Path scratch) throws IOException {
+  ObjectSaver(Failover failover, Sink sink, Path scratch, @Nullable Path earlier)
+      throws IOException {
     this.failover = failover;
     this.sink = sink;
     pins = new SortedSpool(scratch);
     sets = new SortedSpool(scratch);
     leaves = new SortedSpool(scratch);
     saved = new SortedSpool(scratch);
+    misses = new Misses(scratch, earlier);
   }
 
   void add(BackupObject object) throws IOException {
@@ -138,6 +141,14 @@ final class ObjectSaver implements Closeable {
           batch -> rest.addAll(copySmall(batch)));
       Parallel.forEach(List.copyOf(rest), object -> copyAlone(object, takesStandIns));
     }
+    misses.settle(
+        (object, isGap, bytes) -> {
+          if (bytes != null) {
+            keep(object, bytes);
+          } else if (isGap) {
+            lack(object.key());
+          }
+        });
     return !last.isEmpty();
   }
 
@@ -149,11 +160,14 @@ final class ObjectSaver implements Closeable {
         asked.add(object);
       }
     }
-    JsonNode given = asked.isEmpty() || !readsMany ? MissingNode.getInstance() : readMany(asked);
+    JsonNode given = readMany(asked);
     List<BackupObject> rest = new ArrayList<>();
     for (BackupObject object : asked) {
-      if (given.has(object.key())) {
-        keep(object, Base64.getDecoder().decode(given.path(object.key()).asText()));
+      JsonNode bytes = given.path("objects").get(object.key());
+      if (bytes != null) {
+        keep(object, Base64.getDecoder().decode(bytes.asText()));
+      } else if (isDropped(object, given)) {
+        misses.add(object, false);
       } else {
         rest.add(object);
       }
@@ -161,12 +175,21 @@ final class ObjectSaver implements Closeable {
     return rest;
   }
 
+  /** No later backup could get it, and the pool never said that it was stored. */
+  private static boolean isDropped(BackupObject object, JsonNode given) {
+    return object.need() != Need.REQUIRED
+        && given.path("dropped").valueStream().anyMatch(key -> key.asText().equals(object.key()));
+  }
+
   private JsonNode readMany(List<BackupObject> objects) {
+    if (objects.isEmpty() || !readsMany) {
+      return MissingNode.getInstance();
+    }
     var keys = Map.of("keys", objects.stream().map(BackupObject::key).toList());
     PeerReply reply = unlessAbsent(Call.idempotentPost(OBJECTS + "/small", keys));
     // A peer of 0.9.0 lacks the call, and serves backups until the pool has been rolled.
     readsMany = reply != null;
-    return reply == null ? MissingNode.getInstance() : reply.body().path("objects");
+    return reply == null ? MissingNode.getInstance() : reply.body();
   }
 
   private void copyAlone(BackupObject object, boolean takesStandIn) throws IOException {
@@ -175,21 +198,22 @@ final class ObjectSaver implements Closeable {
       return;
     }
     // A resend may have given a lost set another with the same content.
-    byte[] standIn =
-        takesStandIn
-            ? fetch(new BackupObject(laneOf(key) + "stand-ins/" + digestIn(key), object.need()))
-            : null;
-    if (standIn != null) {
-      add(new BackupObject(keyOf(key, "sets", new String(standIn, UTF_8)), object.need()));
-    } else if (object.need() != Need.OPTIONAL && !hasExpired(key)) {
-      lack(key);
+    var standIn = new BackupObject(laneOf(key) + "stand-ins/" + digestIn(key), object.need());
+    if (takesStandIn && fetch(standIn) != null) {
+      return;
     }
+    if (takesStandIn) {
+      misses.add(standIn, false);
+    }
+    misses.add(object, object.need() != Need.OPTIONAL && !hasExpired(object));
   }
 
-  /** No lease keeps the output on a peer, which goes with its result. */
-  private boolean hasExpired(String key) {
-    Matcher output = OUTPUT.matcher(key);
-    return output.find() && unlessAbsent(Call.get("/v1/tasks/" + output.group(1))) == null;
+  /** No lease keeps the output on a peer, which drops it in time, and goes with its result. */
+  private boolean hasExpired(BackupObject object) {
+    Matcher output = OUTPUT.matcher(object.key());
+    return output.find()
+        && (isDropped(object, readMany(List.of(object)))
+            || unlessAbsent(Call.get("/v1/tasks/" + output.group(1))) == null);
   }
 
   private synchronized void lack(String key) {
@@ -255,6 +279,9 @@ final class ObjectSaver implements Closeable {
   private void note(BackupObject object, String digest, byte[] bytes) throws IOException {
     String key = object.key();
     saved.add(key + " " + digest);
+    if (key.contains("/stand-ins/")) {
+      add(new BackupObject(keyOf(key, "sets", new String(bytes, UTF_8)), object.need()));
+    }
     if (!isSet(key) && !isPin(key)) {
       return;
     }
@@ -302,7 +329,7 @@ final class ObjectSaver implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (SortedSpool spool : List.of(pins, sets, leaves, saved)) {
+    for (Closeable spool : List.of(pins, sets, leaves, saved, misses)) {
       spool.close();
     }
   }

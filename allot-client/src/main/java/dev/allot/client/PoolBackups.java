@@ -115,26 +115,15 @@ public final class PoolBackups {
     Path target = folder == null ? real : BackupFile.nextIn(real);
     Path scratch = requireNonNull(target.getParent());
     var written = new AtomicReference<Saved>();
-    Path file =
-        SyncedFiles.write(
-            target,
-            out -> written.set(write(out, folder, scratch)),
-            () -> placeOf(requireNonNull(written.get()), target));
+    SyncedFiles.write(target, out -> written.set(write(out, folder, scratch, real)));
     Saved saved = requireNonNull(written.get());
-    confirm(requireWhole(saved, " to " + file).head());
-    return new Saved(saved.head(), file, saved.objects(), saved.gap());
-  }
-
-  /** The backup that it would replace may have the last copy of what this one lacks. */
-  private Path placeOf(Saved saved, Path target) {
-    return saved.gap() != null && !skipsLost && Files.exists(target)
-        ? target.resolveSibling(target.getFileName() + ".incomplete")
-        : target;
+    confirm(requireWhole(saved, " to " + target).head());
+    return new Saved(saved.head(), target, saved.objects(), saved.gap());
   }
 
   /** As {@link #save(OutputStream)}, and says more. */
   public Saved saveTo(OutputStream out) throws IOException {
-    return requireWhole(write(out, null, Path.of(System.getProperty("java.io.tmpdir"))), "");
+    return requireWhole(write(out, null, Path.of(System.getProperty("java.io.tmpdir")), null), "");
   }
 
   private Saved requireWhole(Saved saved, String where) {
@@ -163,12 +152,14 @@ public final class PoolBackups {
     }
   }
 
-  private Saved write(OutputStream out, @Nullable ObjectFolder folder, Path scratch)
+  private Saved write(
+      OutputStream out, @Nullable ObjectFolder folder, Path scratch, @Nullable Path earlier)
       throws IOException {
     BackupHead first = head();
     var zip = new ZipOutputStream(new BufferedOutputStream(out, 1 << 16));
     zip.setLevel(Deflater.BEST_SPEED);
-    try (var objects = new ObjectSaver(failover, folder != null ? folder : sinkOf(zip), scratch);
+    try (var objects =
+            new ObjectSaver(failover, folder != null ? folder : sinkOf(zip), scratch, earlier);
         BackupLease _ =
             withFiles && first.hasFileStore() != null ? new BackupLease(failover) : null) {
       var saver = new ShardSaver(failover, first.pool(), zip, scratch, withFiles ? objects : null);

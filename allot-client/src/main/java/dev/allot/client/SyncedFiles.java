@@ -14,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 
 /** Makes files and folders that only their owner can read, and that last through a power cut. */
 final class SyncedFiles {
@@ -28,18 +27,14 @@ final class SyncedFiles {
 
   private SyncedFiles() {}
 
-  /** The file appears once it is whole, under a name in the target's folder. */
-  static Path write(Path target, Parallel.Step<OutputStream> content, Supplier<Path> finalName)
-      throws IOException {
-    Path file = writeUnlisted(target, content, finalName);
+  /** The file appears once it is whole. */
+  static void write(Path target, Parallel.Step<OutputStream> content) throws IOException {
+    writeUnlisted(target, content);
     sync(requireNonNull(target.getParent()));
-    return file;
   }
 
   /** As {@link #write}, but its name lasts only after a {@link #sync} of its folder. */
-  static Path writeUnlisted(
-      Path target, Parallel.Step<OutputStream> content, Supplier<Path> finalName)
-      throws IOException {
+  static void writeUnlisted(Path target, Parallel.Step<OutputStream> content) throws IOException {
     Path folder = requireNonNull(target.getParent()).toRealPath();
     Path partial = Files.createTempFile(folder, target.getFileName() + ".", ".partial");
     PARTIAL.add(partial);
@@ -48,7 +43,7 @@ final class SyncedFiles {
         content.take(Channels.newOutputStream(channel));
         channel.force(true);
       }
-      return Files.move(partial, finalName.get(), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partial);
       PARTIAL.remove(partial);

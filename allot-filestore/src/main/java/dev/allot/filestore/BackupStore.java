@@ -82,19 +82,19 @@ public final class BackupStore {
     }
   }
 
-  /** Whether it is known to have that object in at most so many bytes. */
-  public boolean hasWithin(String key, int mostBytes) {
+  /** Also true if its size cannot be read, as only a read tells a bad object from an outage. */
+  public boolean mayExceed(String key, long bytes) {
     try {
       for (String place : placesOf(key)) {
         Long size = store.size(place);
         if (size != null) {
-          return size <= mostBytes;
+          return size > bytes;
         }
       }
+      return false;
     } catch (IOException | RuntimeException _) {
-      // It is then read alone, which tells a bad object from an outage.
+      return true;
     }
-    return false;
   }
 
   boolean has(String key) throws IOException {

@@ -6,13 +6,13 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
-import dev.allot.api.Explanation;
 import dev.allot.api.FileRules;
 import dev.allot.api.FileSet;
 import dev.allot.api.JobInput;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Task;
 import dev.allot.env.Credential;
+import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.FileSupply;
@@ -271,13 +271,7 @@ public final class FileDesk {
         named != null && named.digest() != null && named.digest().equals(stream.digest());
     if (task.acceptedAtMs() != stream.acceptedAtMs()
         || !Lane.within(task.lane(), worker.lane())
-        || !(proven || isLifeOf(worker, peer))) {
-      if (task.cause() == Explanation.Cause.SUSPENDED
-          && stream.attempt() == task.attempts()
-          && Lane.within(task.lane(), worker.lane())) {
-        // A parked claim names the worker's last life until it is adopted.
-        throw new ApiException(ApiError.Code.UNAVAILABLE, "the attempt is not this worker's yet");
-      }
+        || !(proven || isLifeOf(worker, peer) || wasLifeOf(worker, peer))) {
       throw forbidden("that attempt did not run on this worker");
     }
     if (!output.write(
@@ -297,12 +291,14 @@ public final class FileDesk {
 
   /** Empty if there was no such attempt. */
   private static String peerOf(Task task, int attempt) {
-    List<String> peers = requireNonNullElse(task.peers(), List.of());
-    if (attempt == task.attempts() && task.result() != null) {
-      return requireNonNullElse(task.result().peer(), "");
-    }
-    int place = peers.size() - 1 - (task.attempts() - attempt);
-    return place < 0 || place >= peers.size() ? "" : peers.get(place);
+    return requireNonNullElse(task.peerOf(attempt), "");
+  }
+
+  /** The view forgets a life once the next has joined, but its id still tells the credential. */
+  private boolean wasLifeOf(Credential worker, String peer) {
+    View view = pool.view();
+    PeerId life = peer.isEmpty() ? PeerId.ANY : new PeerId(HexFormat.fromHexDigitsToLong(peer));
+    return life.mayBeOf(worker) && (view == null || view.member(life) == null);
   }
 
   private boolean isLifeOf(Credential worker, String peer) {

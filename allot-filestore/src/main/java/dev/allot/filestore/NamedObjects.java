@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import dev.allot.api.Attempt;
 import dev.allot.api.BackupObject;
 import dev.allot.api.JobInput;
 import dev.allot.api.LongOutput;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the objects that some rows name. {@link LaneSweep} keeps at least these. */
@@ -57,7 +59,7 @@ public final class NamedObjects {
       return;
     }
     String start = new ObjectKeys(lane.identity()).outputs(task.id(), task.acceptedAtMs());
-    addAttempts(start, task.attempts() - 1);
+    addAttempts(start, task, task.attempts() - 1);
     for (Output.Stream stream : Output.Stream.values()) {
       String last = start + StoredOutput.nameOf(task.attempts(), stream);
       LongOutput whole = result.longOutput(stream);
@@ -65,11 +67,9 @@ public final class NamedObjects {
       if (whole != null) {
         add(
             whole.digest() == null ? last : start + whole.digest(),
-            switch (whole.place()) {
-              case STORE -> BackupObject.Need.REQUIRED;
-              case PEER -> BackupObject.Need.WANTED;
-              case NOWHERE -> BackupObject.Need.OPTIONAL;
-            });
+            whole.place() == LongOutput.Place.STORE
+                ? BackupObject.Need.REQUIRED
+                : BackupObject.Need.WANTED);
       } else if (tail == null || tail.offset() > 0) {
         add(last, BackupObject.Need.WANTED);
       } else if (result.outputLost() != null) {
@@ -82,13 +82,21 @@ public final class NamedObjects {
   public void addAttemptsSoFar(Task task) {
     int ended = task.attempts() - (task.state() == Task.State.WAITING ? 0 : 1);
     keysOf(task.lane())
-        .forEach(lane -> addAttempts(lane.outputs(task.id(), task.acceptedAtMs()), ended));
+        .forEach(lane -> addAttempts(lane.outputs(task.id(), task.acceptedAtMs()), task, ended));
   }
 
-  private void addAttempts(String start, int attempts) {
+  /** An attempt with no exit code never began, or was given up with its peer. */
+  private void addAttempts(String start, Task task, int attempts) {
+    Set<Integer> unreported =
+        requireNonNullElse(task.earlierAttempts(), List.<Attempt>of()).stream()
+            .filter(attempt -> attempt.exitCode() == null)
+            .map(Attempt::attempt)
+            .collect(Collectors.toSet());
     for (int attempt = 1; attempt <= attempts; attempt++) {
       for (Output.Stream stream : Output.Stream.values()) {
-        add(start + StoredOutput.nameOf(attempt, stream), BackupObject.Need.OPTIONAL);
+        add(
+            start + StoredOutput.nameOf(attempt, stream),
+            unreported.contains(attempt) ? BackupObject.Need.OPTIONAL : BackupObject.Need.WANTED);
       }
     }
   }

@@ -65,6 +65,11 @@ public interface PoolFacts {
     return view == null ? 0 : view.poolConfig().revision();
   }
 
+  default int level() {
+    View view = view();
+    return view == null ? 0 : view.level();
+  }
+
   /** Rises whenever some of the pool may have gone back in time. */
   default long era() {
     View view = view();

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiException;
 import dev.allot.api.LongOutput;
@@ -17,6 +16,7 @@ import dev.allot.api.Result;
 import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
+import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.output.OutputFile;
@@ -27,6 +27,7 @@ import dev.allot.task.TaskId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -46,26 +47,36 @@ public final class StoredOutput implements OutputCopies.Writer {
    * An attempt's object is the digest of this record, and then the record.
    *
    * @param whole names the object that has the bytes, in place of the pieces
+   * @param era the pool's when it was written
    */
   record Copy(
       List<Runner.Output> pieces,
       @Since(6) @Nullable String peer,
-      @Since(7) @Nullable LongOutput whole) {
+      @Since(7) @Nullable LongOutput whole,
+      @Since(8) @Nullable Long era) {
     /**
      * A restored pool gives out attempts again, so the copy may be of a run that it has forgotten.
-     * Another peer shows that only for a task from before the era, as an adoption changes it too.
+     * Another peer shows that only if task and copy are from before the era, as an adoption changes
+     * it too.
      */
-    boolean isOf(Task task, int attempt, Output.Stream stream, long era) {
+    boolean isOf(Task task, int attempt, Output.Stream stream, long present) {
       Result result = attempt == task.attempts() ? task.result() : null;
-      List<String> peers = requireNonNullElse(task.peers(), List.of());
-      String ranOn = result != null ? result.peer() : Iterables.get(peers, attempt - 1, null);
+      String ranOn = task.peerOf(attempt);
       TaskId id = TaskId.parse(task.id());
-      boolean wentBack = id == null || id.ref().queue() < era;
-      if (wentBack && peer != null && ranOn != null && !peer.equals(ranOn)) {
+      boolean wentBack = id == null || id.ref().queue() < present;
+      if (wentBack
+          && peer != null
+          && ranOn != null
+          && !peer.equals(ranOn)
+          && !(era != null && era == present && idOf(peer).mayShareDiskWith(idOf(ranOn)))) {
         return false;
       }
       Output tail = result == null || result.exitCode() == null ? null : result.output(stream, 0);
       return tail == null || pieces.isEmpty() || endsWith(tail);
+    }
+
+    private static PeerId idOf(String peer) {
+      return new PeerId(HexFormat.fromHexDigitsToLong(peer));
     }
 
     private boolean endsWith(Output tail) {
@@ -156,14 +167,16 @@ public final class StoredOutput implements OutputCopies.Writer {
       return false;
     }
     String task = new ObjectKeys(stream.laneId()).outputs(stream.taskId(), stream.acceptedAtMs());
-    var copy = new Copy(pieces, peer, null);
+    Long era = pool.level() >= 8 ? Long.valueOf(pool.era()) : null;
+    var copy = new Copy(pieces, peer, null, era);
     if (digest != null) {
       put(lane, task + digest, joined(pieces), onlyCopy);
       if (!stream.mayRunAgain()) {
         return true;
       }
       copy =
-          new Copy(List.of(), peer, new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE));
+          new Copy(
+              List.of(), peer, new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE), era);
     }
     byte[] record = Codec.PLAIN.encode(copy);
     put(
@@ -313,7 +326,7 @@ public final class StoredOutput implements OutputCopies.Writer {
       pieces.add(new Runner.Output(offset, Arrays.copyOfRange(kept, from, to), to == kept.length));
       from = to;
     }
-    return new Copy(pieces, null, null);
+    return new Copy(pieces, null, null, null);
   }
 
   /** For a backup: what the key of this digest, or else of this attempt, would hold. */
@@ -325,7 +338,7 @@ public final class StoredOutput implements OutputCopies.Writer {
     if (byDigest) {
       return joined(pieces);
     }
-    byte[] record = Codec.PLAIN.encode(new Copy(pieces, null, null));
+    byte[] record = Codec.PLAIN.encode(new Copy(pieces, null, null, null));
     return Bytes.concat(FileSets.digest(record).getBytes(UTF_8), record);
   }
 

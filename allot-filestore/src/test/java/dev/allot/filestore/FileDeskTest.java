@@ -24,8 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDeskTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -73,32 +72,13 @@ class FileDeskTest extends StoreCase {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      value = {"'attempts': 1, 'cause': 'suspended' | UNAVAILABLE", "'attempts': 1 | FORBIDDEN"})
-  void aCopyOfAParkedAttemptsOutputIsPutOffAndNotRefused(String fields, ApiError.Code code) {
-    Task task = task("1", "running", fields);
-    PoolFacts withTask =
-        Reflection.newProxy(
-            PoolFacts.class, (_, method, _) -> method.getName().equals("task") ? task : null);
-    var desk = new FileDesk(this::depot, store, null, null, withTask);
-    var stream = new EndedStream(1, "a", "1", 0, 1, Output.Stream.STDOUT, "f", 1, null, false);
-    var call = new FileCall.PutOutput(stream, List.of());
-
-    assertThatThrownBy(() -> desk.serve(new Credential("t", 1, "a", 1), call))
-        .isInstanceOfSatisfying(
-            ApiException.class, e -> assertThat(e.error().code()).isEqualTo(code));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "storm-3: the desk knows only the lives of a worker that the view still lists",
-      withExceptions = ApiException.class)
-  void aWorkerThatHasJoinedAgainMayCopyAnEarlierAttemptsOutput() {
+  @ValueSource(
+      strings = {"waiting | 'attempts': 1", "running | 'attempts': 1, 'cause': 'suspended'"})
+  void aWorkerThatHasJoinedAgainMayCopyItsAttemptsOutputAndNoOtherMay(String state) {
     var worker = new Credential("t", 1, "a", 1);
+    String[] words = state.split(" \\| ", -1);
     PeerId life = PeerId.draw(new Random(1), worker);
-    Task task = task("1", "waiting", "'attempts': 1, 'peers': ['" + life + "']");
+    Task task = task("1", words[0], words[1] + ", 'peers': ['" + life + "']");
     PoolFacts withTask =
         Reflection.newProxy(
             PoolFacts.class,
@@ -110,5 +90,9 @@ class FileDeskTest extends StoreCase {
     var call = new FileCall.PutOutput(stream, List.of(new Runner.Output(0, new byte[1], true)));
 
     assertThat(desk.serve(worker, call)).isEqualTo(FileCall.Result.DONE);
+    assertThatThrownBy(() -> desk.serve(new Credential("t", 1, "a", 2), call))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            e -> assertThat(e.error().code()).isEqualTo(ApiError.Code.FORBIDDEN));
   }
 }

@@ -61,6 +61,8 @@ abstract class StoreCase {
   boolean laneHasDied;
   volatile boolean hasTakenStore = true;
   long era;
+  int level = 7;
+  String self = "worker";
   boolean sweeps = true;
   long storeTimeMs = 2 * HOUR_MS;
   HeldBackups backups = HeldBackups.NONE;
@@ -101,7 +103,12 @@ abstract class StoreCase {
 
         @Override
         public String self() {
-          return "worker";
+          return self;
+        }
+
+        @Override
+        public int level() {
+          return level;
         }
 
         @Override

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
+import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.files.FileSets;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredOutputTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -171,15 +171,20 @@ class StoredOutputTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "storm-6: a copy does not say that it was made after the restore",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatWasMadeAfterARestore() throws IOException {
+  void soDoesOneThatWasMadeAfterARestoreUntilTheNext() throws IOException {
+    var random = new Random(1);
+    level = 8;
+    self = PeerId.draw(random, "disk").toString();
     era = 2;
     peer(WORKER).keep(print("1-1-1", LONG, true));
-    Task adopted = task("1-1-1", "running", "'attempts': 2, 'peers': ['heir', 'heir']");
+    String fields = "'attempts': 2, 'peers': ['%1$s', '%1$s']";
+    Task adopted = task("1-1-1", "running", fields.formatted(PeerId.draw(random, "disk")));
+    Task elsewhere = task("1-1-1", "running", fields.formatted(PeerId.draw(random, "other")));
 
     assertThat(stored(adopted)).isEqualTo(LONG);
+    assertThat(stored(elsewhere)).isNull();
+    era = 3;
+    assertThat(stored(adopted)).isNull();
   }
 
   @Test
@@ -213,7 +218,7 @@ class StoredOutputTest extends StoreCase {
 
     assertThatThrownBy(() -> stored("1", LONG)).hasMessageContaining("Input/output error");
     assertThat(store.trouble()).isNull();
-    assertThat(new BackupStore(store.unwatched(), pool).hasWithin(key, 1 << 20)).isFalse();
+    assertThat(new BackupStore(store.unwatched(), pool).mayExceed(key, 1 << 20)).isTrue();
   }
 
   @Test

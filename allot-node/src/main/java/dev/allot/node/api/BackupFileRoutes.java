@@ -1,21 +1,13 @@
 package dev.allot.node.api;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
-import dev.allot.api.LongOutput;
-import dev.allot.api.Output;
-import dev.allot.api.OutputQuery;
-import dev.allot.api.Task;
 import dev.allot.files.Parallel;
 import dev.allot.filestore.BackupStore;
 import dev.allot.filestore.PeerFiles;
-import dev.allot.filestore.StoredOutput;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
 import dev.allot.node.http.ApiResponse;
@@ -25,18 +17,13 @@ import dev.allot.view.View;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +39,6 @@ final class BackupFileRoutes {
   private static final int MOST_KEYS = 100;
   private static final int MOST_SMALL_BYTES = 32 << 10;
   private static final Pattern LEASE = Pattern.compile("[0-9a-f-]{1,64}");
-  private static final Pattern OUTPUT =
-      Pattern.compile("/output/([^.]+)\\.([0-9]+)_(?:([0-9]+)\\.(std...)|(.+))$");
 
   private record Compared(String pool, Map<String, String> digests) {}
 
@@ -108,30 +93,8 @@ final class BackupFileRoutes {
                                 request.query("after"),
                                 view.poolConfig().lanes(),
                                 storeOf(view),
-                                ids -> tasksOf(request, ids)),
+                                ids -> BackupLookup.tasksOf(request, ids)),
                             Integer.MAX_VALUE)));
-  }
-
-  /** Those that the pool still has. */
-  private static List<Task> tasksOf(ApiRequest request, Set<String> ids) {
-    List<Task> tasks = new ArrayList<>();
-    for (List<String> some : Iterables.partition(ids, MOST_KEYS)) {
-      List<CompletableFuture<Task>> asked =
-          some.stream()
-              .map(id -> request.pool().<Task>call((api, reply) -> api.task(id, 0, reply)))
-              .toList();
-      for (CompletableFuture<Task> answer : asked) {
-        try {
-          tasks.add(answer.join());
-        } catch (CompletionException e) {
-          if (!(e.getCause() instanceof ApiException refusal)
-              || refusal.error().code() != ApiError.Code.NOT_FOUND) {
-            throw e;
-          }
-        }
-      }
-    }
-    return tasks;
   }
 
   /** A caller that says nothing of files counts on the pool to keep them, as 0.8.0 did. */
@@ -148,7 +111,7 @@ final class BackupFileRoutes {
             });
   }
 
-  private static CompletableFuture<View> latestView(ApiRequest request) {
+  static CompletableFuture<View> latestView(ApiRequest request) {
     return request.pool().call((api, reply) -> api.backups().latestView(reply));
   }
 
@@ -257,18 +220,35 @@ final class BackupFileRoutes {
         request,
         () -> {
           Map<String, byte[]> found = new ConcurrentHashMap<>();
+          BackupLookup lookup = lookup(request, store, MOST_SMALL_BYTES);
           Parallel.forEach(
               keys,
               key -> {
-                boolean small = store != null && store.hasWithin(key, MOST_SMALL_BYTES);
-                byte[] bytes = small ? find(request, key) : null;
-                if (bytes != null && bytes.length <= MOST_SMALL_BYTES) {
-                  found.put(key, bytes);
+                try {
+                  byte[] bytes = lookup.find(key);
+                  if (bytes != null) {
+                    found.put(key, bytes);
+                  }
+                } catch (IOException _) {
+                  // It is then asked for alone, which gives the cause.
                 }
               });
+          List<String> dropped = List.of();
+          if (lookup.anyDenied()) {
+            View after = latestView(request).join();
+            // Throws if there is a store that this peer could not ask.
+            var _ = storeOf(after);
+            dropped = lookup.dropped(after);
+          }
           return ApiResponse.json(
-              HttpResponseStatus.OK.code(), Map.of("objects", found), Integer.MAX_VALUE);
+              HttpResponseStatus.OK.code(),
+              Map.of("objects", found, "dropped", dropped),
+              Integer.MAX_VALUE);
         });
+  }
+
+  private BackupLookup lookup(ApiRequest request, @Nullable BackupStore own, long mostBytes) {
+    return new BackupLookup(request, own, files == null ? null : files.output(), mostBytes);
   }
 
   private BackupStore target() {
@@ -285,7 +265,8 @@ final class BackupFileRoutes {
     return asAdmin(
         request,
         () -> {
-          byte[] bytes = find(request, key);
+          BackupStore own = store != null ? store : storeOf(latestView(request).join());
+          byte[] bytes = lookup(request, own, Long.MAX_VALUE).find(key);
           if (bytes == null) {
             throw new ApiException(
                 ApiError.Code.NOT_FOUND, "key: the pool has no sound copy of it");
@@ -293,76 +274,6 @@ final class BackupFileRoutes {
           return new ApiResponse(
               HttpResponseStatus.OK.code(), "application/octet-stream", () -> bytes, 1, Map.of());
         });
-  }
-
-  private byte @Nullable [] find(ApiRequest request, String key) throws IOException {
-    BackupStore own = store != null ? store : storeOf(latestView(request).join());
-    byte[] stored = own == null ? null : own.get(key);
-    Matcher name = OUTPUT.matcher(key);
-    if (!name.find() || (stored != null && name.group(5) != null)) {
-      return stored;
-    }
-    Task task = Iterables.getFirst(tasksOf(request, Set.of(name.group(1))), null);
-    if (task == null || !Long.toString(task.acceptedAtMs()).equals(name.group(2))) {
-      return stored;
-    }
-    if (name.group(5) == null) {
-      // A stored copy may only point to another object, or be of a run that a restore has undone.
-      var stream = Output.Stream.valueOf(name.group(4).toUpperCase(Locale.ROOT));
-      List<Output> pieces =
-          read(request, task, Integer.parseInt(name.group(3)), stream, stored != null);
-      return pieces.isEmpty() ? null : StoredOutput.objectOf(pieces, false);
-    }
-    for (Output.Stream stream : Output.Stream.values()) {
-      LongOutput whole = task.result() == null ? null : task.result().longOutput(stream);
-      if (whole != null && name.group(5).equals(whole.digest())) {
-        byte[] kept =
-            StoredOutput.objectOf(read(request, task, task.attempts(), stream, false), true);
-        return BackupStore.fits(key, kept) ? kept : null;
-      }
-    }
-    return null;
-  }
-
-  /**
-   * All that is kept of a stream, from the store or else from its peer. Empty if neither has it.
-   */
-  private List<Output> read(
-      ApiRequest request, Task task, int attempt, Output.Stream stream, boolean fromStore)
-      throws IOException {
-    List<Output> pieces = new ArrayList<>();
-    while (pieces.isEmpty() || !pieces.getLast().ended()) {
-      var query = OutputQuery.of(attempt, stream, pieces.isEmpty() ? 0 : pieces.getLast().end());
-      Output piece =
-          fromStore
-              ? requireNonNull(files).output().readThrough(requireNonNull(store), task, query)
-              : orNull(request.pool().call((api, reply) -> api.output(task.id(), query, reply)));
-      if (piece == null && fromStore) {
-        return read(request, task, attempt, stream, false);
-      }
-      // Where the peer is gone, the pool answers with the result's tail.
-      boolean onlyTail = piece != null && piece.ended() && piece.offset() > query.offset();
-      // A result that has lost its output reads as empty, but an earlier attempt's never does.
-      boolean mayBeLost = pieces.isEmpty() && attempt == task.attempts();
-      if (piece == null
-          || onlyTail
-          || (piece.bytes().length == 0 && (mayBeLost || !piece.ended()))) {
-        return List.of();
-      }
-      pieces.add(piece);
-    }
-    return pieces;
-  }
-
-  private static <T> @Nullable T orNull(CompletableFuture<T> answer) {
-    try {
-      return answer.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof ApiException) {
-        return null;
-      }
-      throw e;
-    }
   }
 
   private static String keyIn(ApiRequest request) {

@@ -1,0 +1,202 @@
+package dev.allot.node.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
+import dev.allot.api.LongOutput;
+import dev.allot.api.Output;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Task;
+import dev.allot.env.PeerId;
+import dev.allot.filestore.BackupStore;
+import dev.allot.filestore.StoredOutput;
+import dev.allot.node.http.ApiRequest;
+import dev.allot.view.Member;
+import dev.allot.view.View;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the objects of one call, in the store or else on their tasks' peers. It blocks. */
+final class BackupLookup {
+  private static final int TASKS_AT_ONCE = 100;
+  private static final Pattern OUTPUT =
+      Pattern.compile("/output/([^.]+)\\.([0-9]+)_(?:([0-9]+)\\.(std...)|(.+))$");
+
+  private final ApiRequest request;
+  private final @Nullable BackupStore store;
+  private final @Nullable StoredOutput copies;
+  private final long mostBytes;
+
+  /** From before any peer was asked. */
+  private final Supplier<View> before;
+
+  /** Output that no member gave, with the peer that printed it. */
+  private final Map<String, PeerId> denied = new ConcurrentHashMap<>();
+
+  /** The store and its copies are null together. Longer output than {@code mostBytes} is left. */
+  BackupLookup(
+      ApiRequest request,
+      @Nullable BackupStore store,
+      @Nullable StoredOutput copies,
+      long mostBytes) {
+    this.request = request;
+    this.store = store;
+    this.copies = copies;
+    this.mostBytes = mostBytes;
+    before = Suppliers.memoize(() -> BackupFileRoutes.latestView(request).join());
+  }
+
+  /** Those that the pool still has. */
+  static List<Task> tasksOf(ApiRequest request, Set<String> ids) {
+    List<Task> tasks = new ArrayList<>();
+    for (List<String> some : Iterables.partition(ids, TASKS_AT_ONCE)) {
+      List<CompletableFuture<Task>> asked =
+          some.stream()
+              .map(id -> request.pool().<Task>call((api, reply) -> api.task(id, 0, reply)))
+              .toList();
+      for (CompletableFuture<Task> answer : asked) {
+        try {
+          tasks.add(answer.join());
+        } catch (CompletionException e) {
+          if (codeOf(e) != ApiError.Code.NOT_FOUND) {
+            throw e;
+          }
+        }
+      }
+    }
+    return tasks;
+  }
+
+  /** Null if it cannot be had. */
+  byte @Nullable [] find(String key) throws IOException {
+    if (store != null && mostBytes != Long.MAX_VALUE && store.mayExceed(key, mostBytes)) {
+      return null;
+    }
+    byte[] stored = store == null ? null : store.get(key);
+    Matcher name = OUTPUT.matcher(key);
+    if (!name.find() || (stored != null && name.group(5) != null)) {
+      return stored;
+    }
+    Task task = Iterables.getFirst(tasksOf(request, Set.of(name.group(1))), null);
+    if (task == null || !Long.toString(task.acceptedAtMs()).equals(name.group(2))) {
+      return stored;
+    }
+    if (name.group(5) == null) {
+      // A stored copy may only point to another object, or be of a run that a restore has undone.
+      var stream = Output.Stream.valueOf(name.group(4).toUpperCase(Locale.ROOT));
+      List<Output> pieces =
+          read(key, task, Integer.parseInt(name.group(3)), stream, stored != null);
+      return pieces.isEmpty() ? null : StoredOutput.objectOf(pieces, false);
+    }
+    for (Output.Stream stream : Output.Stream.values()) {
+      LongOutput whole = task.result() == null ? null : task.result().longOutput(stream);
+      if (whole != null && name.group(5).equals(whole.digest())) {
+        byte[] kept = StoredOutput.objectOf(read(key, task, task.attempts(), stream, false), true);
+        return BackupStore.fits(key, kept) ? kept : null;
+      }
+    }
+    return null;
+  }
+
+  boolean anyDenied() {
+    return !denied.isEmpty();
+  }
+
+  /**
+   * The output that its own peer has denied, or that left with a drained one, so that no later
+   * backup could get it. The view must be from after every {@link #find}.
+   */
+  List<String> dropped(View after) {
+    List<PeerId> sure =
+        Stream.concat(
+                before.get().members().stream().filter(member -> after.member(member.id()) != null),
+                after.gone().stream()
+                    .filter(gone -> gone.state() == Member.State.DRAINING && !gone.stopping()))
+            .map(Member::id)
+            .toList();
+    return denied.entrySet().stream()
+        .filter(each -> sure.stream().anyMatch(each.getValue()::mayShareDiskWith))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** All that is kept of a stream, from the store or else from its peer. Empty if it is not had. */
+  private List<Output> read(
+      String key, Task task, int attempt, Output.Stream stream, boolean fromStore)
+      throws IOException {
+    var _ = fromStore ? null : before.get();
+    List<Output> pieces = new ArrayList<>();
+    while (pieces.isEmpty() || !pieces.getLast().ended()) {
+      var query = OutputQuery.of(attempt, stream, pieces.isEmpty() ? 0 : pieces.getLast().end());
+      Output piece;
+      try {
+        piece =
+            fromStore
+                ? requireNonNull(copies).readThrough(requireNonNull(store), task, query)
+                : request
+                    .pool()
+                    .<Output>call((api, reply) -> api.output(task.id(), query, reply))
+                    .join();
+      } catch (CompletionException e) {
+        if (codeOf(e) != ApiError.Code.NOT_FOUND) {
+          return List.of();
+        }
+        piece = null;
+      }
+      if (piece == null && !pieces.isEmpty()) {
+        // A crash of its peer has cut it short.
+        return pieces;
+      }
+      if (piece == null && fromStore) {
+        return read(key, task, attempt, stream, false);
+      }
+      if (piece == null || (!fromStore && pieces.isEmpty() && isOnlyTail(task, piece))) {
+        deny(key, task, attempt);
+        return List.of();
+      }
+      if ((piece.bytes().length == 0 && !piece.ended()) || piece.end() > mostBytes) {
+        return List.of();
+      }
+      pieces.add(piece);
+    }
+    return pieces;
+  }
+
+  /** Where the peer lacks a result's output, the pool answers with its tail, which may be empty. */
+  private static boolean isOnlyTail(Task task, Output first) {
+    return task.result() != null
+        && first.attempt() == task.attempts()
+        && first.ended()
+        && (first.offset() > 0 || first.end() == 0);
+  }
+
+  private void deny(String key, Task task, int attempt) {
+    String peer = task.peerOf(attempt);
+    if (peer != null) {
+      denied.put(key, new PeerId(HexFormat.fromHexDigitsToLong(peer)));
+    }
+  }
+
+  private static ApiError.Code codeOf(CompletionException failure) {
+    if (failure.getCause() instanceof ApiException refusal) {
+      return refusal.error().code();
+    }
+    throw failure;
+  }
+}
