@@ -268,6 +268,8 @@ public final class PeerTls {
     try {
       return builder
           .sslProvider(SslProvider.OPENSSL)
+          // The key passes through a store in memory, and PKCS12 would stretch its empty password.
+          .keyStoreType("JKS")
           .protocols("TLSv1.3")
           .trustManager(trust)
           .build();
