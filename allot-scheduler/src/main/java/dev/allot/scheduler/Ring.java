@@ -14,13 +14,15 @@ import dev.allot.view.Roster;
 import dev.allot.view.ShardTable;
 import dev.allot.view.SortedMembers;
 import dev.allot.view.Zones;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +31,8 @@ import java.util.stream.Stream;
  */
 public final class Ring {
   private static final int MAX_SHAPES_REMEMBERED = 10_000;
+
+  private static final int MAX_STEPS_REMEMBERED = 16;
 
   private static final int PROBES = 12;
   private static final long SCATTER = 0x9E3779B97F4A7C15L;
@@ -39,6 +43,13 @@ public final class Ring {
   private final SortedMultiset<Integer> extras = TreeMultiset.create();
   private final Multiset<String> zones = HashMultiset.create();
   private final Map<Shape, Fit> fits = new HashMap<>();
+
+  /** Later rings share it. */
+  private final Map<Shape, FitCount> counts;
+
+  /** Those that led to this ring, the latest last. */
+  private final List<RingStep> steps = new ArrayList<>();
+
   private final Set<String> failingZones;
   private final Set<PeerId> sidelined;
   private final int doubtful;
@@ -72,6 +83,8 @@ public final class Ring {
     sidelined = Set.of();
     doubtful = 0;
     places = new int[1];
+    counts = new HashMap<>();
+    steps.add(new RingStep(new TreeMap<>(), new TreeMap<>()));
   }
 
   private Ring(Ring last, Roster roster, Collection<PeerId> slow) {
@@ -84,6 +97,12 @@ public final class Ring {
     places = new int[4 * Integer.highestOneBit(Math.max(1, size()))];
     for (int place = 0; place < size(); place++) {
       places[cellOf(peers.idAt(place))] = place + 1;
+    }
+    counts = last.counts;
+    steps.addAll(last.steps);
+    steps.add(new RingStep(last.byPlace(change.before()), byPlace(change.after())));
+    if (steps.size() > MAX_STEPS_REMEMBERED) {
+      steps.removeFirst();
     }
     // Most of a silent zone is suspected only seconds after those that hold shards are passed over.
     failingZones =
@@ -107,6 +126,12 @@ public final class Ring {
 
   private static boolean takes(Member member) {
     return member.takesTasks() && member.slots() > 0;
+  }
+
+  private SortedMap<Integer, Member> byPlace(List<Member> members) {
+    SortedMap<Integer, Member> placed = new TreeMap<>();
+    Iterables.filter(members, Ring::takes).forEach(peer -> placed.put(placeOf(peer.id()), peer));
+    return placed;
   }
 
   /** Answers their slots, with that sign. */
@@ -196,7 +221,8 @@ public final class Ring {
   }
 
   public Fit fit(Shape shape) {
-    if (fits.size() > MAX_SHAPES_REMEMBERED) {
+    if (counts.size() > MAX_SHAPES_REMEMBERED) {
+      counts.clear();
       fits.clear();
     }
     return fits.computeIfAbsent(shape, this::measure);
@@ -212,57 +238,15 @@ public final class Ring {
     return peer.labels().size() + peer.devices().size();
   }
 
-  private static long tasksByDevices(Shape shape, Member peer) {
-    long tasks = Integer.MAX_VALUE;
-    for (Map.Entry<String, Integer> need : shape.devices().entrySet()) {
-      tasks = Math.min(tasks, peer.devices().getOrDefault(need.getKey(), 0) / need.getValue());
-    }
-    return tasks;
-  }
-
   private Fit measure(Shape shape) {
-    BitSet fitting = new BitSet();
-    Map<SlotSet.Packing, BitSet> uneven = new LinkedHashMap<>();
-    long fittingSlots = 0;
-    long byDevices = 0;
-    int width = Integer.MAX_VALUE;
-    for (int place = 0; place < size(); place++) {
-      if (shape.fits(at(place))) {
-        fitting.set(place);
-        fittingSlots += at(place).slots();
-        width = Math.min(width, shape.slotsOn(at(place)));
-        int here = shape.slotsOn(at(place));
-        byDevices += Math.min(at(place).slots(), here * tasksByDevices(shape, at(place)));
-        if (at(place).slots() % here > 0) {
-          SlotSet.Packing packing = SlotSet.Packing.of(here, at(place).slots());
-          uneven.computeIfAbsent(packing, _ -> new BitSet()).set(place);
-        }
-      }
+    FitCount count = counts.get(shape);
+    int followed = count == null ? -1 : steps.indexOf(count.step());
+    if (count == null || followed < 0) {
+      count = new FitCount(shape, peers.all(), steps.getLast());
+      counts.put(shape, count);
+    } else {
+      steps.subList(followed + 1, steps.size()).forEach(count::follow);
     }
-    int count = fitting.cardinality();
-    if (count < shape.members()) {
-      return new Fit(
-          new SlotSet(new BitSet(), Map.of()),
-          0,
-          0,
-          0,
-          shape.members() * shape.slots(),
-          count < size() || shape.isGang() || !shape.devices().isEmpty());
-    }
-    if (shape.isGang()) {
-      width =
-          shape.members()
-              * fitting.stream()
-                  .map(place -> shape.slotsOn(at(place)))
-                  .sorted()
-                  .toArray()[shape.members() - 1];
-    }
-    return new Fit(
-        new SlotSet(fitting, uneven),
-        count,
-        fittingSlots,
-        byDevices,
-        width,
-        count < size() || !shape.devices().isEmpty());
+    return count.among(size());
   }
 }

@@ -2,9 +2,12 @@ package dev.allot.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.task.Shape;
 import dev.allot.view.Member;
 import dev.allot.view.Roster;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,40 @@ class NextRingTest {
       assertThat(followed.slots()).isEqualTo(4L * members.size());
       assertThat(peersOfKeys(followed)).isEqualTo(peersOfKeys(Ring.of(members)));
     }
+  }
+
+  @Test
+  void shapesFitARingThatFollowsViewsAsTheyFitANewOne() {
+    List<Member> fleet = new ArrayList<>(SchedulerRig.peers(200, 4));
+    List<Shape> shapes = List.of(Shape.PLAIN, ofSlots(3), ofSlots(5));
+    SplittableRandom random = new SplittableRandom(1);
+    Ring followed = new Ring();
+    for (int view = 0; view < 300; view++) {
+      for (int changes = random.nextInt(12); changes > 0; changes--) {
+        int index = random.nextInt(fleet.size());
+        Member old = fleet.get(index);
+        fleet.set(
+            index,
+            new Member(
+                old.id(),
+                old.address(),
+                old.disk(),
+                random.nextInt(9),
+                List.of(),
+                "",
+                old.state()));
+      }
+      followed = followed.next(Roster.EMPTY.with(fleet, List.of()), List.of());
+      for (Shape shape : shapes) {
+        if (random.nextInt(1 + 3 * shapes.indexOf(shape)) == 0) {
+          assertThat(followed.fit(shape)).isEqualTo(Ring.of(fleet).fit(shape));
+        }
+      }
+    }
+  }
+
+  private static Shape ofSlots(int width) {
+    return new Shape(width, List.of(), 0, false, Map.of(), null);
   }
 
   private static List<Member> peersOfKeys(Ring ring) {

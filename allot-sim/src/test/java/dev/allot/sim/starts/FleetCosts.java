@@ -1,5 +1,7 @@
 package dev.allot.sim.starts;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.allot.api.Lanes;
 import dev.allot.api.Reply;
@@ -9,6 +11,7 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.PeerId;
 import dev.allot.gateway.PoolApi;
 import dev.allot.membership.message.MembershipFact.ViewInstalled;
+import dev.allot.shard.ShardFacts;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
@@ -25,15 +28,19 @@ import java.util.stream.IntStream;
 import jdk.jfr.Event;
 import jdk.jfr.Name;
 import jdk.jfr.StackTrace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prints the CPU time that the turns of a full fleet's peers take, without sockets or codecs. Its
- * name keeps it out of the suite. The properties are {@code workers}, {@code stable}, {@code lanes}
- * and {@code phases}. See journal/cheap-views.md.
+ * name keeps it out of the suite. The properties are {@code workers}, {@code stable}, {@code
+ * lanes}, {@code shards} of each lane and {@code phases}. See journal/cheap-views.md.
  */
 final class FleetCosts implements Observer {
   private static final int WORKERS = Integer.getInteger("workers", 400);
   private static final int LANES = Integer.getInteger("lanes", 60);
+
+  /** So many lanes ask for an amount of memory of their own. */
+  private static final int SHAPES = Integer.getInteger("shapes", 0);
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -45,6 +52,7 @@ final class FleetCosts implements Observer {
   private final List<Double> workerViewsMs = new ArrayList<>();
   private final List<Double> longTurnsMs = new ArrayList<>();
   private int members;
+  private @Nullable SimulatedHost lastToCommit;
   private String phase = "";
   private Turn turn = new Turn();
   private long turnBeganNs;
@@ -61,7 +69,7 @@ final class FleetCosts implements Observer {
 
   private FleetCosts() {
     Map<String, Lanes.Node> lanes = new TreeMap<>();
-    IntStream.range(0, LANES).forEach(rank -> lanes.put(lane(rank), Lanes.Node.of(weight(rank))));
+    IntStream.range(0, LANES).forEach(rank -> lanes.put(lane(rank), nodeOf(rank)));
     campus = new Campus(Long.getLong("seed", 1), WORKERS, lanes);
     campus.pool.stableHosts().forEach(host -> stable.add(host.machine()));
     campus.world.watch(this);
@@ -103,7 +111,7 @@ final class FleetCosts implements Observer {
         measure(name, 10);
       }
       case "fail" -> {
-        campus.pool.retire(campus.pool.stableHosts().getLast());
+        campus.pool.retire(requireNonNull(lastToCommit));
         measure(name, 20);
       }
       case "vanish" -> {
@@ -139,6 +147,10 @@ final class FleetCosts implements Observer {
     return "busy" + rank;
   }
 
+  private static Lanes.Node nodeOf(int rank) {
+    return new Lanes.Node(weight(rank), null, null, Integer.getInteger("shards"), null, null);
+  }
+
   private static double weight(int rank) {
     return 1_000.0 / (rank + 1);
   }
@@ -158,7 +170,10 @@ final class FleetCosts implements Observer {
               ? 600 * campus.random.nextDouble() * campus.random.nextDouble() + 0.05
               : StrictMath.pow(10, campus.random.nextDouble(-1.3, 2.778));
       String key = rank + "-" + sent[rank]++;
-      tasks.add(TaskRequest.command(lane(rank), key, List.of("compute", "" + seconds)));
+      tasks.add(
+          TaskRequest.command(lane(rank), key, List.of("compute", "" + seconds)).toBuilder()
+              .memoryMb(rank < SHAPES ? Integer.valueOf(1_000 + rank) : null)
+              .build());
       campus.log.sent(tasks.getLast());
     }
     Lists.partition(tasks, 1_000).forEach(campus::send);
@@ -197,6 +212,8 @@ final class FleetCosts implements Observer {
     if (fact instanceof ViewInstalled(var view)) {
       installing.add(machine);
       members = stable.contains(machine) ? view.members().size() : members;
+    } else if (fact instanceof ShardFacts.Committed batch && !batch.results().isEmpty()) {
+      lastToCommit = campus.pool.host(machine.index());
     }
   }
 
