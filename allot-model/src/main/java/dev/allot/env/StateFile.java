@@ -1,5 +1,6 @@
 package dev.allot.env;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Small named files for membership's state, so that most peers never open a {@link Store}. */
@@ -16,6 +17,11 @@ public interface StateFile {
 
   /** Replaces the content atomically. Writes land in order. One that fails never calls back. */
   void write(String name, byte[] content, Runnable onDurable);
+
+  /** The same, for content that takes long to make, so that another thread may be left to do it. */
+  default void writeLarge(String name, Supplier<byte[]> content, Runnable onDurable) {
+    write(name, content.get(), onDurable);
+  }
 
   /** Takes the room for content of this size, in order with the writes. It may never call back. */
   void reserve(String name, int bytes, Runnable onReserved);

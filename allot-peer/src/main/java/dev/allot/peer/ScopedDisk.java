@@ -9,6 +9,7 @@ import dev.allot.env.Store;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The disk as one incarnation sees it: its callbacks end when the incarnation does. */
@@ -54,6 +55,11 @@ record ScopedDisk(Store store, StateFile stateFile, Scope scope, SyncTimer timer
   @Override
   public void write(String name, byte[] content, Runnable onDurable) {
     stateFile.write(name, content, scope.guard(onDurable));
+  }
+
+  @Override
+  public void writeLarge(String name, Supplier<byte[]> content, Runnable onDurable) {
+    stateFile.writeLarge(name, content, scope.guard(onDurable));
   }
 
   @Override

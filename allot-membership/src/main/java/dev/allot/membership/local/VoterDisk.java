@@ -2,6 +2,7 @@ package dev.allot.membership.local;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Context;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -318,24 +320,25 @@ public final class VoterDisk {
             null,
             node,
             refoundedFrom);
-    Write first = writeOf(STATE_FILE, stored, () -> written(covered, epoch));
+    byte[] state = Codec.PLAIN.encode(stored);
+    Write first =
+        new Write(
+            landed -> context.stateFile().write(STATE_FILE, state, landed),
+            () -> written(covered, epoch));
     if (viewFileBehind) {
       viewFileBehind = false;
-      AgreedView whole = requireNonNull(view);
+      AgreedView held = requireNonNull(view);
+      AgreedView whole = justRefounded() ? held.inPool(poolBeforeRefound) : held;
+      Supplier<byte[]> content = Suppliers.memoize(() -> Codec.PLAIN.encode(whole));
       first =
-          writeOf(
-              VIEW_FILE, justRefounded() ? whole.inPool(poolBeforeRefound) : whole, first::attempt);
+          new Write(
+              landed -> context.stateFile().writeLarge(VIEW_FILE, content, landed), first::attempt);
     }
     if (stampBehind) {
       stampBehind = false;
       first = new Write(landed -> context.stateFile().stamp(level, landed), first::attempt);
     }
     first.attempt();
-  }
-
-  private Write writeOf(String file, Object value, Runnable onDurable) {
-    byte[] content = Codec.PLAIN.encode(value);
-    return new Write(landed -> context.stateFile().write(file, content, landed), onDurable);
   }
 
   private void written(long covered, long epoch) {

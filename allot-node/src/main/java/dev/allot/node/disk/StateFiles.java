@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,12 @@ public final class StateFiles implements StateFile, AutoCloseable {
    * A write that still waits last in line is overtaken, so a slow disk builds no queue of views.
    */
   @Override
-  public synchronized void write(String name, byte[] content, Runnable onDurable) {
+  public void write(String name, byte[] content, Runnable onDurable) {
+    writeLarge(name, () -> content, onDurable);
+  }
+
+  @Override
+  public synchronized void writeLarge(String name, Supplier<byte[]> content, Runnable onDurable) {
     Write last = waiting.peekLast();
     if (last == null || !last.name.equals(name)) {
       last = new Write(name);
@@ -116,9 +122,10 @@ public final class StateFiles implements StateFile, AutoCloseable {
 
   private void writeNext() {
     Write write = takeNext();
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + write.content.length);
-    bytes.putInt(0).putInt(write.content.length).put(write.content);
-    bytes.putInt(0, checksum(bytes.array(), write.content.length));
+    byte[] content = write.content.get();
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + content.length);
+    bytes.putInt(0).putInt(content.length).put(content);
+    bytes.putInt(0, checksum(bytes.array(), content.length));
     boolean first = written.add(write.name);
     attempt(
         folder.resolve(write.name),
@@ -169,7 +176,7 @@ public final class StateFiles implements StateFile, AutoCloseable {
   private static final class Write {
     final String name;
     final List<Runnable> callbacks = new ArrayList<>();
-    byte[] content = {};
+    Supplier<byte[]> content = () -> new byte[0];
 
     Write(String name) {
       this.name = name;
