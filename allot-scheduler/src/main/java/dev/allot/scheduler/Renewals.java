@@ -4,6 +4,7 @@ import dev.allot.env.PeerId;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.meter.Run;
+import dev.allot.task.Shape;
 import dev.allot.task.Standing;
 import java.util.HashSet;
 import java.util.Set;
@@ -38,16 +39,22 @@ public final class Renewals {
     this.backlog = backlog;
   }
 
+  /** Runs of one shape must stand alike. */
   public void renew(Function<Run, Standing> standingOf, boolean topUps, long nowMs) {
     boolean resting = nowMs < restUntilMs;
     Set<PeerId> regraded = new HashSet<>();
     nextDueMs = resting ? restUntilMs : Long.MAX_VALUE;
+    Shape shape = null;
+    Standing standing = null;
     for (Run run : meter.runs()) {
       // One that has no allowance has not started, and gets none until its worker asks.
       if (run.silent() || (run.allowanceMs() == 0 && !run.missedTopUp())) {
         continue;
       }
-      Standing standing = standingOf.apply(run);
+      if (standing == null || !run.shape().equals(shape)) {
+        shape = run.shape();
+        standing = standingOf.apply(run);
+      }
       long usedMs = Math.round(run.usedMs(nowMs));
       long leftMs = run.allowanceMs() - usedMs;
       boolean low = topUps && leftMs < run.slots() * TOP_UP_BELOW_MS;
