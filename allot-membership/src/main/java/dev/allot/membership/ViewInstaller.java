@@ -61,7 +61,7 @@ public final class ViewInstaller {
       if (!sameMembers) {
         membersChanged(steps);
       }
-      parts.watchedWorkers.viewChanged();
+      parts.watchedWorkers.viewChanged(steps);
       parts.standing.viewChanged();
       listener.viewChanged(next);
       parts.refresher.answer();

@@ -15,8 +15,10 @@ import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.Watchers;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,9 @@ public final class WatchedWorkers {
   /** A new owner has shards to open, and must not spend its first milliseconds on sending news. */
   private static final int BRIEFINGS_PER_MS = 32;
 
+  /** A view that changes the watchers is often a takeover, which must not wait for this. */
+  private static final int PLACED_PER_MS = 256;
+
   /** Each call may open a link, and the workers may be silent only because this peer is swamped. */
   private static final int CALLS_PER_REPORT = 16;
 
@@ -56,10 +62,12 @@ public final class WatchedWorkers {
   private final Briefings briefings;
   private final Alarm nextReport;
   private final Alarm nextBriefings;
+  private final Alarm nextPlaces;
   private final SequencedSet<PeerId> untold = new LinkedHashSet<>();
   private final Map<PeerId, WatchedWorker> watchedWorkers = new LinkedHashMap<>();
   private final Set<PeerId> orphans = new HashSet<>();
   private Watchers watchers = Watchers.of(List.of());
+  private Iterator<Member> unplaced = Collections.emptyIterator();
   private boolean reportStands;
 
   private static final class WatchedWorker {
@@ -85,6 +93,7 @@ public final class WatchedWorkers {
     this.briefings = briefings;
     nextReport = new Alarm(self, this::report);
     nextBriefings = new Alarm(self, this::briefSome);
+    nextPlaces = new Alarm(self, this::placeSome);
   }
 
   /** The steps are those that led to the view, if they are known. */
@@ -97,12 +106,25 @@ public final class WatchedWorkers {
     if (reshuffled) {
       watchedWorkers.keySet().removeIf(id -> self.view().member(id) == null);
       orphans.removeIf(id -> self.view().member(id) == null);
-      self.view().members().forEach(this::place);
+      unplaced = self.view().members().iterator();
+      placeSome();
       return;
     }
     for (Decree step : steps) {
       step.members().forEach(this::place);
       step.removed().forEach(this::dismiss);
+    }
+  }
+
+  private void placeSome() {
+    for (int left = PLACED_PER_MS; left > 0 && unplaced.hasNext(); left--) {
+      Member member = self.view().member(unplaced.next().id());
+      if (member != null) {
+        place(member);
+      }
+    }
+    if (unplaced.hasNext()) {
+      nextPlaces.setInMs(1);
     }
   }
 
@@ -170,7 +192,7 @@ public final class WatchedWorkers {
   }
 
   /** Tells workers what concerns them, unless another watcher can be relied on to do so. */
-  public void viewChanged() {
+  public void viewChanged(List<Decree> steps) {
     if (watchedWorkers.isEmpty()) {
       return;
     }
@@ -179,9 +201,18 @@ public final class WatchedWorkers {
             .filter(voter -> voter.takesTasks() && !voter.id().equals(self.id()))
             .map(Member::id)
             .collect(Collectors.toSet());
-    watchedWorkers.forEach(
-        (id, entry) -> {
-          if (entry.heardAt != null
+    Stream<PeerId> concerned =
+        steps.isEmpty() || briefings.concernsAllFrom(steps.getFirst().epoch())
+            ? watchedWorkers.keySet().stream()
+            : Stream.concat(
+                    steps.stream().flatMap(step -> step.members().stream()),
+                    self.view().roster().suspects().stream())
+                .map(Member::id);
+    concerned.forEach(
+        id -> {
+          WatchedWorker entry = watchedWorkers.get(id);
+          if (entry != null
+              && entry.heardAt != null
               && !others.contains(entry.briefer)
               && !missing(entry)
               && briefings.epochFor(id) > entry.toldEpoch) {

@@ -104,6 +104,11 @@ public final class Briefings {
         : self.epoch();
   }
 
+  /** Whether that epoch or a later one concerns every worker. */
+  public boolean concernsAllFrom(long epoch) {
+    return commonEpoch >= epoch;
+  }
+
   public Briefing since(long epoch, Member worker) {
     Excerpt now = requireNonNull(excerpt);
     boolean all = epoch < baseEpoch;
