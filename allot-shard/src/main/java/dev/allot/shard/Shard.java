@@ -321,9 +321,7 @@ public final class Shard {
           var looked =
               new ShardFacts.Fencing(view, state.claims.values(), concerned, state::silent);
           context.trace().observe(context.self(), looked);
-          if (claims.fence(view, concerned)) {
-            batch.use();
-          }
+          claims.fence(view, concerned);
           claims.adoptions().viewChanged(concerned);
         });
   }

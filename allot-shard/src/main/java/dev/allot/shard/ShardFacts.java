@@ -15,7 +15,7 @@ public final class ShardFacts {
   /** An owner took the shard over in this state, all of which is committed. */
   public record Opened(int shard, long term, ShardRecord state) {}
 
-  /** A view is about to fence only these of all the claims. It holds only while it is told. */
+  /** A view is about to fence only these of all the claims. That list of all is the shard's own. */
   public record Fencing(
       View view, Collection<Claim> all, List<Claim> concerned, Predicate<Claim> silent) {
     @Override

@@ -11,6 +11,7 @@ import dev.allot.api.Task;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import dev.allot.env.Sealer;
+import dev.allot.lane.Lane;
 import dev.allot.ledger.Purse;
 import dev.allot.meter.Meter;
 import dev.allot.meter.Run;
@@ -41,6 +42,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,9 @@ public final class Claims {
 
   /** A larger request is read again when its result comes. */
   private static final int MAX_BYTES_KEPT = 2 << 10;
+
+  /** A zone may be removed in one view. */
+  private static final int FENCED_IN_A_STEP = 64;
 
   private final ShardState state;
   private final ShardBacklog backlog;
@@ -77,6 +82,11 @@ public final class Claims {
   private final Map<Long, StartWaits.Pending> firstWaits = new HashMap<>();
 
   private final Map<TaskRef, Outcome> unpaid = new LinkedHashMap<>();
+
+  /** The claims of removed workers that wait for their step, by number. */
+  private final SequencedMap<Long, Claim> unfenced = new LinkedHashMap<>();
+
+  private long fencingEpoch;
 
   private record Unconfirmed(TaskRef task, long sinceMs) {}
 
@@ -308,19 +318,35 @@ public final class Claims {
     return outbox.absent(worker);
   }
 
-  /** Takes back those of the claims whose peers the view no longer has. Answers whether any was. */
-  public boolean fence(View view, List<Claim> concerned) {
+  /** Takes back those of the claims whose peers the view no longer has. */
+  public void fence(View view, List<Claim> concerned) {
     List<Claim> orphans =
         concerned.stream()
             .filter(
                 claim ->
                     claim.gang() == null && view.member(requireNonNull(claim.worker())) == null)
             .toList();
-    orphans.forEach(this::reclaim);
+    boolean busy = !unfenced.isEmpty();
+    orphans.forEach(claim -> unfenced.put(claim.number(), claim));
+    fencingEpoch = view.epoch();
     gangs.reviewAll();
-    state.cache.batch.whenThereIsRoom(
-        new Deferred(Step.FENCE, view.epoch()), () -> state.fencedEpoch = view.epoch());
-    return !orphans.isEmpty();
+    if (!busy) {
+      fenceSome();
+    }
+  }
+
+  private void fenceSome() {
+    for (int left = FENCED_IN_A_STEP; left > 0 && !unfenced.isEmpty(); left--) {
+      state.cache.batch.use();
+      reclaim(unfenced.pollFirstEntry().getValue());
+    }
+    long epoch = fencingEpoch;
+    if (unfenced.isEmpty()) {
+      state.cache.batch.whenThereIsRoom(
+          new Deferred(Step.FENCE, epoch), () -> state.fencedEpoch = epoch);
+    } else {
+      state.turns.takeFirst(Lane.ROOT, "taking back removed peers' tasks", this::fenceSome);
+    }
   }
 
   /** The worker's answer, or its removal, then ends the task as cancelled. */

@@ -61,7 +61,11 @@ enum PlantedBug {
       "revision = revision.with(next).withAudit(notes(poolConfig, next, others, id));",
       "",
       Promise.PAUSE),
-  NEVER_RECLAIM("shard/claim/Claims", "orphans.forEach(this::reclaim);", "", Promise.RECOVERY),
+  NEVER_RECLAIM(
+      "shard/claim/Claims",
+      "reclaim(unfenced.pollFirstEntry().getValue());",
+      "unfenced.clear();",
+      Promise.RECOVERY),
   MISS_A_REMOVAL_THAT_FOLLOWS_A_SUSPICION(
       "shard/state/ClaimsByWorker",
       ".filter(held::containsKey).forEach(concerned::add)",

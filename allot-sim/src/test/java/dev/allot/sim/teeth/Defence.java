@@ -15,7 +15,10 @@ enum Defence {
   RECLAIM(
       Ordeal.STRANDED_BUDGET,
       Ordeal.STRANDED,
-      new Patch("shard/claim/Claims", "orphans.forEach(this::reclaim);", "")),
+      new Patch(
+          "shard/claim/Claims",
+          "reclaim(unfenced.pollFirstEntry().getValue());",
+          "unfenced.clear();")),
   /** The shard still reclaims, but charges for the run when the removed worker reports it. */
   FENCE(
       Ordeal.STRANDED_BUDGET,
