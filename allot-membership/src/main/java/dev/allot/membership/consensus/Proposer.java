@@ -35,6 +35,7 @@ import dev.allot.view.Amendment;
 import dev.allot.view.Decree;
 import dev.allot.view.Member;
 import dev.allot.view.ProbationChange;
+import dev.allot.view.ReliefChange;
 import dev.allot.view.ShardAmendment;
 import dev.allot.view.StopAmendment;
 import java.util.Collection;
@@ -70,6 +71,8 @@ public final class Proposer implements PaxosRound.Question {
 
   /** Well within the life of a petition. */
   private static final long MOST_WORKER_SPACING_MS = 1000;
+
+  private static final long MOST_CALM_SPACING_MS = 250;
 
   private static final int MAX_APPLICATIONS = 4096;
 
@@ -134,7 +137,9 @@ public final class Proposer implements PaxosRound.Question {
   /** Takes petitions. Even none makes it look for suspects whose time is up. */
   public void take(List<Petition> petitions) {
     if (petitions.isEmpty()) {
-      sitting.setWithinMs(Math.max(GATHER_MS, spacingLeftMs()));
+      // A sitting takes along all that waits, and voters also hail each other only to be heard.
+      long leftMs = removalPolicy.anyOverdue() ? spacingLeftMs() : workerSpacingLeftMs();
+      sitting.setWithinMs(Math.max(GATHER_MS, leftMs));
     }
     for (Petition petition : petitions) {
       switch (petition) {
@@ -163,39 +168,46 @@ public final class Proposer implements PaxosRound.Question {
       case Accusation accusation when accusation.evidence() == Evidence.REFUSED -> 0;
       case Accusation accusation when accusation.evidence() == Evidence.NEEDED ->
           Math.max(GATHER_MS, leftOfMs(usualSpacingMs()) / 2);
-      case Attendance _ -> Math.max(GATHER_MS, workerSpacingLeftMs());
+      case Attendance _, Inquiry _ -> Math.max(GATHER_MS, workerSpacingLeftMs());
       case Application application when application.member().workerOnly() ->
           Math.max(GATHER_MS, workerSpacingLeftMs());
-      case Plea plea when isWorker(plea.member()) -> workerSpacingLeftMs();
-      case Resignation(PeerId member) when isWorker(member) -> workerSpacingLeftMs();
-      case Amend(AccountsRefused word) when isWorker(word.member()) -> workerSpacingLeftMs();
-      case Amend(StopAmendment.ReadyToStop word) when isWorker(word.member()) ->
+      case Plea plea when !isStable(plea.member()) -> workerSpacingLeftMs();
+      case Resignation(PeerId member) when !isStable(member) -> workerSpacingLeftMs();
+      case Amend(AccountsRefused word) when !isStable(word.member()) -> workerSpacingLeftMs();
+      case Amend(StopAmendment.ReadyToStop word) when !isStable(word.member()) ->
           workerSpacingLeftMs();
-      case Amend(ProbationChange change) when change.members().stream().allMatch(this::isWorker) ->
+      case Amend(ProbationChange change) when change.members().stream().noneMatch(this::isStable) ->
           workerSpacingLeftMs();
-      case Accusation _, Application _, Inquiry _, Presence _ ->
-          Math.max(GATHER_MS, spacingLeftMs());
+      case Accusation _, Application _, Presence _ -> Math.max(GATHER_MS, spacingLeftMs());
       case Amend(ProbationChange change) ->
-          change.stage() == Member.Probation.SILENT ? 0 : Math.max(GATHER_MS, spacingLeftMs());
+          change.stage() == Member.Probation.SILENT ? 0 : Math.max(GATHER_MS, calmSpacingLeftMs());
       case Amend(ShardAmendment.Whole _),
           Amend(ShardAmendment.Steady _),
           Amend(ShardAmendment.EndGrace _) ->
-          Math.max(GATHER_COPIES_MS, spacingLeftMs());
+          Math.max(GATHER_COPIES_MS, calmSpacingLeftMs());
+      case Amend(ReliefChange _), Amend(StopAmendment.ReadyToStop _) -> calmSpacingLeftMs();
+      case Plea plea when plea.state() == Member.State.UP -> calmSpacingLeftMs();
       case Plea _, Resignation _, Amend _ -> spacingLeftMs();
     };
   }
 
-  private boolean isWorker(PeerId id) {
+  /** A petition outlives its member, and must not hurry the next view once that has gone. */
+  private boolean isStable(PeerId id) {
     Member member = self.view().member(id);
-    return member != null && member.workerOnly();
+    return member != null && !member.workerOnly();
   }
 
   private long workerSpacingLeftMs() {
-    return leftOfMs(
-        Math.clamp(
-            self.view().roster().size() / MEMBERS_PER_SPACING_MS,
-            LEAST_WORKER_SPACING_MS,
-            MOST_WORKER_SPACING_MS));
+    return leftOfMs(Math.clamp(fleetSpacingMs(), LEAST_WORKER_SPACING_MS, MOST_WORKER_SPACING_MS));
+  }
+
+  /** For news of stable peers that ends no outage. Each such view may be told to every worker. */
+  private long calmSpacingLeftMs() {
+    return Math.max(spacingLeftMs(), leftOfMs(Math.min(fleetSpacingMs(), MOST_CALM_SPACING_MS)));
+  }
+
+  private long fleetSpacingMs() {
+    return self.view().roster().size() / MEMBERS_PER_SPACING_MS;
   }
 
   private long spacingLeftMs() {

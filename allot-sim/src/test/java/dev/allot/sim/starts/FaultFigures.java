@@ -13,9 +13,10 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
- * Prints the start waits in the first 10 s of a fault, and in the first 30 s after it. Clients leave
- * the victims beforehand, so these are the pool's own waits. The properties are {@code faults},
- * {@code seeds}, {@code workers}, and {@code over}, which lists each wait of more milliseconds.
+ * Prints the start waits in the first 10 s of a fault, and in the first 30 s after it. Clients
+ * leave the victims beforehand, so these are the pool's own waits. The properties are {@code
+ * faults}, {@code seeds}, {@code workers}, and {@code over}, which lists each wait of more
+ * milliseconds.
  */
 final class FaultFigures implements Observer {
   private static final List<String> LANES = List.of("plain", "job");
@@ -44,7 +45,8 @@ final class FaultFigures implements Observer {
   }
 
   static void main() {
-    System.out.println("fault seed | during: plain p99, longest; job p99, longest | after: the same");
+    System.out.println(
+        "fault seed | during: plain p99, longest; job p99, longest | after: the same");
     for (String fault : System.getProperty("faults", "zone,power,pause,crash").split(",", -1)) {
       LongStream.rangeClosed(Integer.getInteger("from", 1), Integer.getInteger("seeds", 3))
           .parallel()
@@ -137,7 +139,12 @@ final class FaultFigures implements Observer {
 
   @Override
   public void log(Machine machine, String event) {
-    if (OVER_MS < Integer.MAX_VALUE && event.startsWith("epoch") && campus.world.nowMs() > faultAtMs && machine.index() < 9 && event.contains(":7400") && event.matches(".*\\bm[0-8]:.*")) {
+    if (OVER_MS < Integer.MAX_VALUE
+        && event.startsWith("epoch")
+        && campus.world.nowMs() > faultAtMs
+        && machine.index() < 9
+        && event.contains(":7400")
+        && event.matches(".*\\bm[0-8]:.*")) {
       story.append("%n%8d %s".formatted(campus.world.nowMs() - faultAtMs, event));
     }
   }
