@@ -14,7 +14,9 @@ Sending `cwd` always was the simple way. It would fail every call on a pool with
 
 **Cost.** A program with relative paths must give `cwd`, and a call that leaves throwaway files must use `$TMPDIR`. Each call pays for the hook and a few listings, which was not timed.
 
-**What is left.** `os.path.exists` answers no, and Python has no audit event for that. Nor does the hook see what a child process or a C library lists.
+**The rest.** `os.path.exists` still answered no, and has no audit event. A call now notes each path that it misses there, and [its caller judges them](../checks-after-a-call.md). A child's listing shows in the folder's time of access.
+
+**What is left.** A child process or a C library that asks for a file by name is told no, unless a shell's own command line names it. On a disk with `noatime`, a child's listing is not seen.
 
 **Tests.** `test_surroundings.py`. `test_a_call_sees_nothing_that_an_earlier_one_left` now litters `$TMPDIR`.
 

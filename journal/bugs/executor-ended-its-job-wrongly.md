@@ -1,4 +1,4 @@
-# An executor's job succeeded with half of its calls, or ended too soon (client-15 and client-1 of 0.9.0)
+# An executor's job succeeded with half of its calls, or ended too soon (client-15 and client-1 of 0.9.0, and carry-4)
 
 A model tester of clients found both.
 
@@ -12,6 +12,10 @@ A model tester of clients found both.
 
 **What failed.** The first fix took `GeneratorExit` for a crash, so a generator that held an executor and was read by `zip` failed its whole job. A model tester of the fixes found that (carry-6). It now counts as a normal end.
 
-**What is left.** Python tells no exit handler the exit code. So `sys.exit(1)` outside any `with` or `finally` still closes the job as whole, as does an exception that is caught outside them.
+**The rest (carry-4).** Python tells no exit handler the exit code, so `sys.exit(1)` outside any `with` or `finally` still closed the job as whole. The client now keeps the program's outermost frame, whose last instruction shows whether it returned, and wraps `sys.exit` to learn the code. A dropped executor closes its job a second later, or at the exit if that comes first, so `return 1` from `main` counts too.
+
+Three other ways were only reasoned about. Tracing sees the `SystemExit` itself, but slows the whole program. `sys.monitoring` needs Python 3.12. glibc's `on_exit` has the code, but only after Python has gone, so another process would have to close the job.
+
+The price is that a bare `raise SystemExit(0)` or `exit()` with no `shutdown` fails the job, with a warning, as its code is unknown. A program that catches its trouble and then goes on, or shuts the executor down, has said that the job is whole.
 
 **Tests.** `test_executor_job.py`.

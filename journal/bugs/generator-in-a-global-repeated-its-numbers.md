@@ -8,6 +8,6 @@ A model tester of clients found it, with `CFG.rng`, `RNGS["a"]`, a class's attri
 
 **What failed.** The first fix gave each call 2,048 children of its own. A model tester of the fixes showed that `ROOT.spawn(4)[i]` then no longer followed from the seed and `i` (carry-2), and that a frozen dataclass could not take the copy (carry-7). Nothing tells that program from one that wants new children, hence the refusal. It also missed a generator that a helper or a property reads (carry-8), whose names now count too.
 
-**What is left.** A generator inside a library's object, behind a computed key, or that only a helper of a helper names, is copied with its state.
+**The rest.** A generator inside a library's object, a closure or a list is copied with its state. [The second call that draws from one is refused](../checks-after-a-call.md), so `RNGS[i]` still works. `test_silent_differences.py` shows both.
 
 **Test.** `test_so_does_one_that_a_call_names_in_a_global` in `test_like_a_local_pool.py`. The tester's script has torch.

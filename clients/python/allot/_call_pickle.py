@@ -15,20 +15,22 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 
-from allot import _annotations, _environment, _globals, _pickler, _program
-from allot._changed_modules import PLAIN, SetUp, orders_to_check, refuse_changes
+from allot import _annotations, _checks, _environment, _globals, _pickler, _program
+from allot._changed_modules import PLAIN, SetUp, checks_of_modules, refuse_changes
 from allot._comparison import Expected
+from allot._exit_code import PLAIN_EXIT
 from allot._folder import program_folder
 from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
 from allot._own_code import is_own_module
 from allot._parcel import COMPARED, Pieces, TooLargeError
 from allot._preload import module_of
-from allot._shared_arrays import SharedArrays, reduce_mapped
+from allot._shared_arrays import SharedArrays, SharedMemory
 
 cloudpickle.register_pickle_by_value(_pickler)
 cloudpickle.register_pickle_by_value(_annotations)
 cloudpickle.register_pickle_by_value(_globals)
+cloudpickle.register_pickle_by_value(_checks)
 
 # Globals that a call does not name may well be unused, so they must not make it too large.
 _UNNAMED_GLOBALS_BYTES = 150_000
@@ -50,6 +52,9 @@ class Head(NamedTuple):
     has_set_up: bool
     expected: Expected | None
     folder: str
+    # Those that the code reaches in a way that cannot be followed, by their ids.
+    copied_generators: dict[int, object]
+    checked: set[tuple[Any, ...]]
 
 
 class PickledCall(NamedTuple):
@@ -105,6 +110,8 @@ def dumps(
         has_set_up=set_up.call is not None,
         expected=expected,
         folder=program_folder(),
+        copied_generators=pickler.copied_generators,
+        checked=pickler.checked,
     )
 
 
@@ -128,8 +135,11 @@ class RowPickler:
         if probe.snapshots:
             return True
         probe.follow(self._function)
+        checked = {check[:3] for check in checks_of_modules(probe, self._set_up)}
         expected = refuse_changes(probe, {*modules, module_of(definition)}, self._set_up)
-        if not expected or (self._head and _covers(self._head.expected, expected)):
+        head = self._head
+        is_compared = not expected or (head and _covers(head.expected, expected))
+        if is_compared and (not checked or (head and checked <= head.checked)):
             return False
         self._compared.append(definition)
         return True
@@ -171,22 +181,24 @@ def _copied(head: Head) -> Head:
 
 
 class _DefinitionError(Exception):
-    """An argument has a function or class that must travel in one pickle with the call's own."""
+    """An argument has code or a check that must travel in one pickle with the call's own."""
 
 
 class _ArgumentPickler(_annotations.AnnotationsPickler, _pickler.ReferringPickler):
     def __init__(self, file: object, definitions: list[type], draws: Callable[[Any], bool]) -> None:
         super().__init__(file, definitions)
         self._draws = draws
+        self._shared = SharedMemory()
         self.modules: set[str] = set()
 
     def reducer_override(self, value: Any) -> Any:
         self.modules.add(module_of(value))
-        reduced = reduce_mapped(value) or super().reducer_override(value)
+        reduced = self._shared.reduce(value) or super().reducer_override(value)
         is_definition = reduced is not NotImplemented and isinstance(value, (type, FunctionType))
         is_module = isinstance(value, ModuleType)
         if (
             is_definition
+            or self._shared.found
             or (is_module and is_own_module(value.__name__))
             or value is sys.modules["__main__"]
         ):
@@ -233,6 +245,12 @@ class _CallPickler(_annotations.AnnotationsPickler):
         self._readers_by_text: list[FunctionType] = []
         self._whole_namespaces: set[int] = set()
         self._travelling: dict[int, bool] = {}
+        self._shared = SharedMemory()
+        self.copied_generators: dict[int, object] = {}
+        self.checked: set[tuple[Any, ...]] = set()
+        self._kinds_of_generator = _checks.kinds_of_generator()
+        # A NumPy generator stands for the one inside it.
+        self._inner_generators: set[int] = set()
 
     def dump_call(
         self,
@@ -252,11 +270,24 @@ class _CallPickler(_annotations.AnnotationsPickler):
         locks = [_pickler.Step(type(each).setflags, each, False) for each in self._arrays.read_only]
         # The lists are complete by the time that their turn comes.
         rest = self.definitions, self.hooks, precision, self._generators.of_modules
-        self.dump((whole, *rest, *locks, _Late(self._order_checks)))
+        self.dump((whole, *rest, *locks, _Late(self._all_checks)))
 
-    def _order_checks(self) -> object:
-        orders = orders_to_check(self._generators, self._set_up)
-        return [_pickler.Step(_globals.check_order, *each) for each in orders]
+    def _all_checks(self) -> object:
+        checks = checks_of_modules(self._generators, self._set_up)
+        self.checked = {check[:3] for check in checks}
+        locked = (each for each in self._arrays.read_only if not each.dtype.hasobject)
+        checks += ((_checks.unwritten, each) for each in (*self._shared.found, *locked))
+        if self.copied_generators:
+            checks.append((_checks.draws, self.copied_generators))
+        return checks
+
+    def _note_generator(self, generator: Any) -> None:
+        snapshot = self._generators.snapshots.get(id(generator))
+        is_copied = snapshot is None and id(generator) not in self._inner_generators
+        if is_copied and self._open_definitions and not _pickler.home_of(generator):
+            self.copied_generators[id(generator)] = generator
+        inner = getattr(snapshot or generator, "_bit_generator", None)
+        self._inner_generators.update((id(snapshot), id(inner)))
 
     def imported_objects(self) -> list[tuple[Any, Home]]:
         """Those of the call that it has dumped, unless they have another way to travel."""
@@ -297,6 +328,8 @@ class _CallPickler(_annotations.AnnotationsPickler):
         return _pickler.Step(_globals.look_up, *home, *([] if has_set_up else [value]))
 
     def reducer_override(self, value: Any) -> Any:
+        if issubclass(type(value), self._kinds_of_generator):
+            self._note_generator(value)
         if id(value) in self._generators.snapshots:
             return self._generators.reduce(value, self.proto)
         if id(value) in self._arrays.reductions:
@@ -307,12 +340,14 @@ class _CallPickler(_annotations.AnnotationsPickler):
             self.lists_subclasses |= "__subclasses__" in value.co_names
         if value is sys.modules["__main__"]:
             raise _main_module_error()
+        if value is PLAIN_EXIT or value is sys.exit:
+            return getattr, (sys, "exit")
         if name := _environment.name_of(value):
             if not self._open_definitions:
                 raise pickle.PicklingError(f"os.{name} does not travel; {_environment.ADVICE}")
             return getattr, (os, name)
         self.modules.add(module_of(value))
-        if mapped := reduce_mapped(value):
+        if mapped := self._shared.reduce(value):
             return mapped
         reduced = super().reducer_override(value)
         if reduced is NotImplemented:

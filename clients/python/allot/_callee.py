@@ -20,12 +20,13 @@ from typing import Any, BinaryIO
 
 import cloudpickle
 
-from allot._folder import WorkingFolder
+from allot._folder import WorkingFolder, stand_in_for_data
 from allot._parcel import (
     CALL_FOLDER,
     COMPARED,
     DURABLE_BYTES,
     IN_STORE,
+    MARKED,
     OUTCOME_FILE,
     Pieces,
     TooLargeError,
@@ -64,11 +65,12 @@ class _Loader:
 
     def __init__(self, folder: WorkingFolder | None) -> None:
         self._folder = folder
+        self._checks = [(folder.misses,)] if folder else []
         self._kept: Any = None
         self._comparison: Any = None
         self._failure: _Outcome | None = None
 
-    def load(self, call: memoryview, arguments: memoryview) -> tuple[Any, Any, Any, list[type]]:
+    def load(self, call: memoryview, arguments: memoryview) -> tuple[Any, ...]:
         if not (loaded := self._kept):
             # Or else a chunk's second call would get the classes of its first, as that left them.
             cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.clear()
@@ -79,7 +81,7 @@ class _Loader:
                 exec(zlib.decompress(source), names)
                 self._comparison = names["Comparison"](*expected)
             loaded = pickle.loads(call)
-        (function, args, kwargs, set_up), definitions, *_ = loaded
+        (function, args, kwargs, set_up), definitions, *_, checks = loaded
         if set_up and not self._kept:
             self._kept = loaded
             try:
@@ -93,9 +95,9 @@ class _Loader:
                 cause = f"its initializer raised {error!r}"
                 self._failure = _failed("task_failed", cause, traceback.format_exc())
         args = load_value(arguments, definitions) if arguments else args
-        return function, args, kwargs, definitions
+        return function, args, kwargs, definitions, [*checks, *self._checks]
 
-    def run(self, loaded: tuple[Any, Any, Any, list[type]]) -> _Outcome:
+    def run(self, loaded: tuple[Any, ...]) -> _Outcome:
         outcome = self._failure or _call(*loaded)
         if self._folder and not self._failure and (lack := self._folder.lack()):
             raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
@@ -103,23 +105,35 @@ class _Loader:
         return self._failure or outcome
 
 
-def _call(function: Any, args: Any, kwargs: Any, definitions: list[type]) -> _Outcome:
+def _call(function: Any, args: Any, kwargs: Any, definitions: list[type], checks: Any) -> _Outcome:
+    """`_checks` says what a check is."""
     # A child that the call forks ends as it would in a script, and has no say in the outcome.
     caller = os.getpid()
     try:
-        value = function(*args, **kwargs)
-    except BaseException as error:
+        checks = [check(*arguments) for check, *arguments in checks]
+        list(map(next, checks))
+        try:
+            value = function(*args, **kwargs)
+        except BaseException as error:
+            if os.getpid() != caller:
+                raise
+            frames = error.__traceback__ and error.__traceback__.tb_next
+            text = "".join(traceback.format_exception(type(error), error, frames))
+            return _raised(error, text, definitions)
+        if os.getpid() != caller:
+            sys.exit()
+        marks = [mark for check in checks for mark in check]
+    except Exception as error:
         if os.getpid() != caller:
             raise
-        frames = error.__traceback__ and error.__traceback__.tb_next
-        text = "".join(traceback.format_exception(type(error), error, frames))
-        return _raised(error, text, definitions)
-    if os.getpid() != caller:
-        sys.exit()
+        return _failed("cannot_travel", str(error))
     try:
-        return Pieces(), dump_value(value, definitions)
+        pieces = dump_value((value, marks) if marks else value, definitions)
     except Exception as error:
         return _failed("cannot_travel", f"its return value cannot be pickled: {error!r}")
+    if marks:
+        pieces.write(MARKED)
+    return Pieces(), pieces
 
 
 def _raised(error: BaseException, text: str, definitions: list[type]) -> _Outcome:
@@ -285,6 +299,7 @@ def serve(
         outcomes = [_failed("cannot_travel", cause)]
     else:
         try:
+            stand_in_for_data()
             if parcel.startswith(IN_STORE):
                 items = _read_from_store(int(parcel[1:]))
             else:

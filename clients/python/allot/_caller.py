@@ -14,11 +14,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from allot import _arguments, _call_pickle, _parcel, _preload, _program
-from allot._call_pickle import PickledCall
+from allot._call_pickle import Head, PickledCall
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
 from allot._changed_modules import PLAIN, ChangedModuleError, SetUp
 from allot._local_modules import own_folders
+from allot._marks import Marked
 from allot._parcel import Pieces
 from allot._pickler import load_value
 from allot.client import Client
@@ -54,10 +55,10 @@ class ChunkOutcome(NamedTuple):
 
 @dataclass(frozen=True)
 class Call:
-    """A task's first key, the classes that went with each of its calls, and its modules."""
+    """A task's first key, the heads of its calls without their pickles, and its modules."""
 
     key: str
-    definitions: list[list[type]]
+    heads: list[Head]
     modules: PackedSet | None
 
 
@@ -115,10 +116,12 @@ class Caller:
         """`name` is only shown, as the command's last word. It raises if they are too large."""
         items: list[Pieces] = []
         named: set[str] = set()
+        heads: list[Head] = []
         last = None
         for head, arguments, modules in calls:
             items += Pieces() if head is last else head.pieces, Pieces([arguments])
             named |= modules if head is last else modules | head.modules
+            heads.append(heads[-1] if head is last else head._replace(pieces=Pieces()))
             last = head
         stem = self._stem(key)
         local = self._store.modules() if self._store else None
@@ -156,7 +159,7 @@ class Caller:
             fork_server=server,
             send=sets or None,
         )
-        return Call(key, [call.head.definitions for call in calls], local), request
+        return Call(key, heads, local), request
 
     def store_modules(self, call: Call, client: Client) -> None:
         """Comes before its task is sent."""
@@ -205,7 +208,7 @@ class Caller:
         if result.exit_code == 0 and result.stderr:
             with suppress(Exception):
                 print(result.stderr.partition(_AFTER_THE_CALL)[0], end="", file=sys.stderr)
-        each = zip(items[::2], items[1::2], call.definitions, strict=False)
+        each = zip(items[::2], items[1::2], call.heads, strict=False)
         return ChunkOutcome([_load(where, *one) for one in each], int(bytes(fitting)))
 
     def clean_up(self, call: Call, attempts: int) -> None:
@@ -221,19 +224,22 @@ class Caller:
 def early_outcomes(task_id: str, printed: bytes, calls: Sequence[PickledCall]) -> list[Outcome]:
     """Those that a chunk printed when its time was up."""
     _, *items = _parcel.unpack(base64.b64decode(printed, validate=True), None)
-    each = zip(items[::2], items[1::2], (call.head.definitions for call in calls), strict=False)
+    each = zip(items[::2], items[1::2], (call.head for call in calls), strict=False)
     return [_load(f"task {task_id}", *one) for one in each]
 
 
-def _load(where: str, failure: memoryview, value: memoryview, definitions: list[type]) -> Outcome:
+def _load(where: str, failure: memoryview, value: memoryview, head: Head) -> Outcome:
     cause: BaseException | None = None
     try:
         if not failure:
-            return load_value(value, definitions), None
+            loaded = load_value(value, head.definitions)
+            if value[-1:] == _parcel.MARKED:
+                loaded = Marked(loaded[0], loaded[1], where, head.folder, head.copied_generators)
+            return loaded, None
         kind, content, text = pickle.loads(failure)
         cause = RemoteTraceback(f"{where}\n{text}".rstrip()) if text else None
         if kind == "raised":
-            return None, _linked(content, definitions, cause)
+            return None, _linked(content, head.definitions, cause)
         advice = f"; {_FOLDER_ADVICE}" if kind == "too_large" else ""
         error = AllotError(kind, f"{where}: {content}{advice}")
     except Exception as trouble:

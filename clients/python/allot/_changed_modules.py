@@ -13,7 +13,7 @@ from contextlib import suppress
 from importlib.util import resolve_name
 from typing import Any, NamedTuple
 
-from allot import _globals
+from allot import _checks
 from allot._comparison import Expected, name_of, way_out
 from allot._generators import Generators
 from allot._imported import Home, namespace_of, nodes_of, own_modules
@@ -85,25 +85,30 @@ def refuse_changes(reach: Generators, named: Iterable[str], set_up: SetUp) -> Ex
     return expected if expected.changes or expected.imports else None
 
 
-def orders_to_check(reach: Generators, set_up: SetUp) -> list[tuple[str, str, int, int]]:
-    """The tables of texts that a module may have made from a set, whose order differs by process.
-
-    Each comes with the checksums of `_globals.check_order`.
-    """
-    found = []
+def checks_of_modules(reach: Generators, set_up: SetUp) -> list[_checks.Check]:
+    """For what a peer's import makes otherwise than the program has it, though nothing changed."""
+    found: list[_checks.Check] = []
     for module, name in sorted(set(_read_by(reach))):
-        table = namespace_of(module).get(name)
-        sources = filter(is_own_module, (module, *_imports_of(module)))
-        if not set_up.is_fresh(module) and any(map(_makes_sets, map(_file_of, sources))):
-            texts = _globals.texts_in(table)
-            if len(texts) > 1:
-                found.append((module, name, *_checksums(texts)))
+        if not set_up.is_fresh(module) and name in (namespace := namespace_of(module)):
+            generators, order = _survey(module, name, namespace[name])
+            if any(id(each) not in reach.snapshots for each in generators):
+                found.append((_checks.draws_in, module, name))
+            if order:
+                found.append((_checks.same_order, module, name, *order))
     return found
 
 
-@functools.lru_cache(maxsize=64)
-def _checksums(texts: tuple[str, ...]) -> tuple[int, int]:
-    return _globals.checksum(sorted(texts)), _globals.checksum(texts)
+def _survey(module: str, name: str, value: object) -> tuple[list[object], Any]:
+    """Once for each global, as any later change is refused or is the initializer's."""
+    surveys = imported(module).surveys
+    if surveys.get(name, (None,))[0] != id(value):
+        sources = filter(is_own_module, _imported_with(frozenset([module]), len(sys.modules)))
+        packages = frozenset(each.partition(".")[0] for each in own_modules())
+        # A set's order differs by process.
+        may_differ = any(map(_makes_sets, map(_file_of, sources)))
+        orders = may_differ and _checks.orders_in(value, packages)
+        surveys[name] = id(value), (_checks.generators_in(value), orders and (orders, packages))
+    return surveys[name][1]  # type: ignore[no-any-return]
 
 
 @functools.cache

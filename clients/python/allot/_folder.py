@@ -1,12 +1,22 @@
 """Fails a call that needs its program's working folder, which it lacks. Part of `_program`."""
 
-# ruff: noqa: PTH100, PTH103, PTH109, PTH208
+# ruff: noqa: PTH100, PTH103, PTH109, PTH120, PTH123, PTH208, PTH211
 
+import functools
 import os
+import re
 import sys
+from collections.abc import Iterator
 from typing import Any
 
+from allot._parcel import LEFT_BEHIND, MODULES_FOLDER
+
 _LISTINGS = "os.listdir", "os.scandir", "pathlib.Path.glob", "pathlib.Path.rglob"
+_MOST_MISSES = 100
+_ASKED_BY_A_SHELL = r"""(?:\[|test) !? ?-\w ['"]?([\w./-]+)|([\w./-]+/[\w.-]*\*[\w./*-]*)"""
+# It is a regular file that not even root can open for reading.
+_UNREADABLE = "/proc/sys/net/ipv4/route/flush"
+_exists = os.access
 
 
 def program_folder() -> str:
@@ -14,6 +24,16 @@ def program_folder() -> str:
         return os.getcwd()
     except OSError:
         return "/"
+
+
+def stand_in_for_data() -> None:
+    """Each data file that stayed behind is there, and cannot be read."""
+    folder = f"{os.environ.get('ALLOT_SCRATCH')}/{MODULES_FOLDER}/"
+    if os.access(folder + LEFT_BEHIND, os.F_OK):
+        with open(folder + LEFT_BEHIND, "rb") as file:
+            for path in os.fsdecode(file.read()).split("\0"):
+                os.makedirs(os.path.dirname(path := folder + path), exist_ok=True)
+                os.symlink(_UNREADABLE, path)
 
 
 class WorkingFolder:
@@ -26,16 +46,70 @@ class WorkingFolder:
         # It lies as deep as the program's, so that `..` leads to a stand-in too.
         os.makedirs(self._stand_in + path, exist_ok=True)
         os.chdir(self._stand_in + path)
+        os.environ["PWD"] = self._inside = os.getcwd()
+        self._sought: dict[str, None] = {}
+        self._children_may_list = False
+        # Python has no audit event for these. A partial does not become a class's method.
+        for name in "stat", "lstat", "access":
+            setattr(os, name, asks := functools.partial(self._ask, plain := getattr(os, name)))
+            functools.update_wrapper(asks, plain)
+            for able in vars(os).values():
+                if type(able) is set and plain in able:
+                    able.add(asks)
         sys.addaudithook(self._note)
-        os.environ["PWD"] = os.getcwd()
+
+    def _ask(self, plain: Any, *arguments: Any, **options: Any) -> Any:
+        answer = None
+        try:
+            return (answer := plain(*arguments, **options))
+        finally:
+            if not answer and arguments and options.get("dir_fd") is None:
+                self._seek(arguments[0])
+
+    def _seek(self, path: Any, wild: str = "") -> None:
+        """Notes a pattern for it, if it is missing, and may be in the program's folder."""
+        try:
+            path = os.path.abspath(os.fsdecode(path))
+            if (own := path.removeprefix(self._stand_in)) != path and not _exists(path, os.F_OK):
+                self._sought[re.sub(r"[*?[]", lambda c: c[0] if wild else f"[{c[0]}]", own)] = None
+        except (TypeError, ValueError, OSError):
+            pass
 
     def _note(self, event: str, arguments: Any) -> None:
-        """To open a missing file raises, but a listing would be empty without a word."""
+        """A listing would be empty without a word."""
         if event in _LISTINGS and not isinstance(arguments[0], int):
-            listed = os.path.abspath(os.fsdecode(arguments[0] or "."))
+            self._seek(listed := os.path.abspath(os.fsdecode(arguments[0] or ".")))
             # A call may list what it has made itself.
             if f"{listed}/".startswith(f"{self._stand_in}/") and not self._entries():
                 self._has_listed = True
+        elif event == "open" and arguments[1] and not arguments[2] & os.O_CREAT:
+            self._seek(arguments[0])
+        elif event == "os.system":
+            self._note_command(["sh", *arguments])
+        elif event == "subprocess.Popen" and not arguments[2]:
+            self._note_command(arguments[1])
+
+    def _note_command(self, command: Any) -> None:
+        """A child's listing sets the folder's time of access. Python's is for its imports."""
+        words = [*map(os.fsdecode, command)]
+        if not (self._children_may_list or "python" in " ".join(words) or self._entries()):
+            self._children_may_list = True
+            os.utime(self._inside, (0, 0))
+        # A shell tests and matches names in silence.
+        if words[0].endswith("sh"):
+            for test, pattern in re.findall(_ASKED_BY_A_SHELL, words[-1]):
+                self._seek(test or pattern, pattern)
+
+    def misses(self) -> Iterator[object]:
+        """A check. Libraries look for files that may be nowhere, so the caller is the judge."""
+        yield None
+        if self._children_may_list:
+            self._children_may_list = False
+            status = os.stat(self._inside)  # noqa: PTH116
+            if status.st_atime and not status.st_mtime:
+                yield "*"
+        yield from list(self._sought)[:_MOST_MISSES]
+        self._sought.clear()
 
     def _entries(self) -> list[str]:
         found, path = [], self._stand_in

@@ -16,6 +16,7 @@ from types import CodeType, FunctionType, MethodType, ModuleType, SimpleNamespac
 from typing import Any
 
 from allot import _globals, _pickler
+from allot._checks import is_generator
 from allot._imported import namespace_of, own_homes
 from allot._own_code import codes_in, is_own_module
 from allot._unloaded import behind_imports
@@ -70,7 +71,7 @@ class Generators:
         elif kind is FunctionType and vars(used).get("__wrapped__", used) is not used:
             self.take(vars(used)["__wrapped__"])
         value = used.__self__ if kind in _pickler.METHODS else used
-        if not _is_generator(value) or _pickler.home_of(value):
+        if not is_generator(value) or _pickler.home_of(value):
             return
         if id(value) not in self.snapshots:
             self.snapshots[id(value)] = self._snapshot(value)
@@ -91,7 +92,7 @@ class Generators:
                 raise pickle.PicklingError(
                     "it spawns from a global SeedSequence; pass each call a child as an argument"
                 )
-            if path and _is_generator(part):
+            if path and is_generator(part):
                 self.take(part, home and (*home, *path))
 
     def has_passed(self, value: object) -> bool:
@@ -148,7 +149,7 @@ class Generators:
             if (id(value), names) in self._seen:
                 continue
             self._seen.add((id(value), names))
-            if _is_generator(value) and id(value) not in self._homes:
+            if is_generator(value) and id(value) not in self._homes:
                 self._take_if_global(value)
             self.named.update((value.__name__, name) for name in names)
             namespace = vars(value) if names and is_own_module(value.__name__) else {}
@@ -251,7 +252,7 @@ def _code_behind(value: Any) -> list[object]:
     if kind in (dict, list, tuple):
         entries = gc.get_referents(value) if len(value) <= _LONGEST_TABLE else []
         return [*filter(callable, entries), *{id(type(e)): type(e) for e in entries}.values()]
-    if kind in _pickler.METHODS and _is_generator(value.__self__):
+    if kind in _pickler.METHODS and is_generator(value.__self__):
         return [value.__self__]
     if kind in (staticmethod, classmethod, MethodType):
         return [value.__func__]
@@ -278,15 +279,6 @@ def _handed_on(code: CodeType) -> set[str]:
         for step, then in itertools.pairwise(s for s in steps if s.opname != "EXTENDED_ARG")
         if step.opcode in dis.hasname and then.opname not in ("LOAD_ATTR", "LOAD_METHOD")
     }
-
-
-def _is_generator(value: object) -> bool:
-    numpy = sys.modules.get("numpy.random")
-    names = "Generator", "RandomState", "BitGenerator"
-    kinds = [getattr(numpy, name) for name in names if hasattr(numpy, name)]
-    kinds.append(getattr(sys.modules.get("torch"), "Generator", random.Random))
-    kind = type(value)
-    return issubclass(kind, (random.Random, *kinds)) and not issubclass(kind, random.SystemRandom)
 
 
 class _RandomCopy:

@@ -13,7 +13,6 @@ import operator
 import pickle
 import sys
 import weakref
-import zlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from types import CodeType, FunctionType, MappingProxyType, MemberDescriptorType
@@ -97,30 +96,6 @@ def set_generator(given: Any, module: str, *path: str) -> Any:
         return given
     own.__setstate__(new.__getstate__())
     return found
-
-
-def texts_in(table: Any, *, is_inner: bool = False) -> tuple[str, ...]:
-    """Those of a list, a tuple or a dict of texts, and of such tables in a class or small dict."""
-    is_table = type(table) in (list, tuple, dict)
-    parts = (table, table.values()) if type(table) is dict else (table,) * is_table
-    texts = next((tuple(each) for each in parts if {*map(type, each)} == {str}), ())
-    holder = vars(table) if issubclass(type(table), type) else table if type(table) is dict else {}
-    inner = () if is_inner or len(holder) > 1000 else list(holder.values())
-    return *texts, *(text for each in inner for text in texts_in(each, is_inner=True))
-
-
-def checksum(texts: Any) -> int:
-    return zlib.crc32("\0".join(texts).encode(errors="surrogatepass"))
-
-
-def check_order(module: str, name: str, of_sorted: int, of_order: int) -> None:
-    """A module that the call imports only later is not looked at, as its import may need that."""
-    texts = texts_in(getattr(sys.modules.get(module), name, None))
-    if checksum(texts) != of_order and checksum(sorted(texts)) == of_sorted:
-        raise pickle.UnpicklingError(
-            f"{module}.{name} has another order on the peer, as a set has in each process; sort it,"
-            f" or, if the order does not count, give Executor(fresh_modules=[{module!r}])"
-        )
 
 
 def find(module: str, name: str) -> object:

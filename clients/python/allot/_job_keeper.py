@@ -12,6 +12,10 @@ from allot.client import Client
 
 # A program must be able to queue calls, and to cancel them, while the pool is away.
 _OPENING_WAIT_S = 1.0
+_FAILED_AT_EXIT = (
+    "job %s fails, as its program ended by an exception before shutdown() or seal();"
+    " only sys.exit(0) counts as a success"
+)
 _log = logging.getLogger("allot")
 
 
@@ -90,6 +94,8 @@ class JobKeeper:
         if part := self._open_part:
             self._wants_open, self._open_part = False, None
             self._is_hurried = lambda: True
+            if has_crashed:
+                _log.warning(_FAILED_AT_EXIT, self._job)
             is_whole = not (has_crashed or self._must_abandon)
             if is_whole or self._insist("failed", self._ask_to_abandon, self._is_hurried):
                 self._declare(part, last=True)

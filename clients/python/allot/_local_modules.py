@@ -2,6 +2,7 @@
 
 import ast
 import functools
+import os
 import sys
 import time
 import zipfile
@@ -11,6 +12,7 @@ from importlib.machinery import ModuleSpec, PathFinder, all_suffixes
 from pathlib import Path
 
 from allot._own_code import LIBRARIES, NEVER_SENT, is_own, loaded_spec, places_of, source_of
+from allot._parcel import LEFT_BEHIND
 from allot.files import version_of
 
 # Packages often read small files beside their code, but some lie beside whole data sets.
@@ -19,7 +21,6 @@ _DATA_BYTES_OF_PACKAGE = 16 << 20
 _LARGEST_PACKAGE_BYTES = 64 << 20
 _MOST_FILES_OF_PACKAGE = 5000
 _MOST_LEFT_BEHIND = 1000
-_LEFT_BEHIND = "too-large-to-travel"
 # A file system's clock ticks, so a file this new can change again and keep its stamp.
 _SETTLING_NS = 50_000_000
 
@@ -71,6 +72,8 @@ class LocalModules:
                     named |= package.imports
         self._packages, self._seen, before = packages, seen, self.files
         self.files = {n: data for each in packages.values() for n, data in each.files.items()}
+        if left := sorted({name for each in packages.values() for name in each.left}):
+            self.files[LEFT_BEHIND] = os.fsencode("\0".join(n for n in left if n not in self.files))
         return self.files != before
 
 
@@ -79,6 +82,7 @@ class _Package:
 
     def __init__(self, spec: ModuleSpec, modules: list[str]) -> None:
         self.files: dict[str, bytes] = {}
+        self.left: list[str] = []
         self._places = places_of(spec)
         self._loaded = {name: loaded_spec(name) for name in modules}
         self._stamps: dict[Path, object] = {}
@@ -93,9 +97,7 @@ class _Package:
             for file in chosen:
                 inner = spec.name / file.relative_to(top)
                 on_disk.setdefault(inner.as_posix() + file.suffix * (file == top), file)
-            # A folder takes the place of each, so that a call which looks for it fails to read it.
-            for file in left:
-                self.files[(spec.name / file.relative_to(top) / _LEFT_BEHIND).as_posix()] = b""
+            self.left += ((spec.name / file.relative_to(top)).as_posix() for file in left)
         if not (on_disk or self.files):
             self._stamps.clear()
         for name, each in self._loaded.items() if on_disk else ():

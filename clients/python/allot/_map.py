@@ -177,7 +177,7 @@ class Map:
             for value, error in self._outcomes(deadline):
                 if error is not None:
                     raise error
-                yield value
+                yield self._tracker.accept(value)
         finally:
             with self._lock:
                 self._cancelled = True

@@ -40,6 +40,8 @@ class Imported:
     # The modules that were loaded for it, and the changes that its import may have read.
     loaded: set[str] = field(default_factory=set)
     after: set[Home] = field(default_factory=set)
+    # What `_changed_modules` has found in each global, beside its id.
+    surveys: dict[str, tuple[int, Any]] = field(default_factory=dict)
 
 
 _imported: dict[str, Imported] = {}

@@ -20,6 +20,10 @@ MODULES_FOLDER, CALL_FOLDER, OUTCOME_FILE = ".allot-modules", ".allot-call", ".a
 IN_STORE = b"&"
 # It ends a call's pickle if a comparison and its length follow that.
 COMPARED = b"!"
+# It ends an outcome's pickle if that has marks beside the value.
+MARKED = b"!"
+# It lists the data files that stay behind, among the sent modules.
+LEFT_BEHIND = ".left-behind"
 
 
 class TooLargeError(Exception):

@@ -35,7 +35,7 @@ class _Stripper(ast.NodeTransformer):
     """Leaves out what only readers need, as each task is stored on several disks."""
 
     def visit_ImportFrom(self, node: ast.ImportFrom) -> ast.AST | None:
-        return None if str(node.module).startswith("allot") else node
+        return None if str(node.module).startswith(("allot", "collections.abc")) else node
 
     def visit_Expr(self, node: ast.Expr) -> ast.AST:
         return ast.Pass() if isinstance(node.value, ast.Constant) else node
@@ -69,12 +69,22 @@ def _shorten_names(function: ast.FunctionDef) -> None:
         argument.arg = letters.get(argument.arg, argument.arg)
 
 
+def _shorten_constants(tree: ast.AST) -> None:
+    short: dict[str, str] = {}
+    for name in (each for each in ast.walk(tree) if isinstance(each, ast.Name)):
+        if name.id.isupper():
+            name.id = short.setdefault(name.id, f"_{len(short)}")
+
+
 # The first group is a text, or all from a formatted one on, whose spaces matter.
 _SPACED = r"""(\bf['"].*|'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*")| ?([,:]|[-+*/|&=!<>]+) (?=\S)"""
 
 
 def _stripped(*modules: ModuleType) -> str:
     tree = _Stripper().visit(ast.parse("".join(map(inspect.getsource, modules))))
+    # Several of them import the same.
+    tree.body = list({ast.dump(node): node for node in tree.body}.values())
+    _shorten_constants(tree)
     for node in tree.body:
         for each in node.body if isinstance(node, ast.ClassDef) else [node]:
             if isinstance(each, ast.FunctionDef):

@@ -1,8 +1,11 @@
 """Arrays that share memory share it on the peer too, or are read-only. NumPy pickles copies."""
 
+import functools
 import mmap
 import sys
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -65,7 +68,40 @@ class SharedArrays:
             self.reductions[id(each)] = self._numpy.ndarray, layout, *flag
 
 
-def reduce_mapped(value: Any) -> Any:
+class SharedMemory:
+    """The arrays and tensors in one pickle whose writes would reach a file or other processes."""
+
+    def __init__(self) -> None:
+        self.found: list[Any] = []
+        self._tensor: Any = getattr(sys.modules.get("torch"), "Tensor", ())
+
+    def reduce(self, value: Any) -> Any:
+        """An array is read-only too, so that most writes fail where they are made. Or None."""
+        reduced = _reduce_mapped(value)
+        if reduced or (issubclass(type(value), self._tensor) and self._is_shared(value)):
+            self.found.append(value)
+        return reduced
+
+    def _is_shared(self, tensor: Any) -> bool:
+        # A sparse one has no storage.
+        with suppress(RuntimeError, OSError):
+            if (
+                tensor.device.type == "cpu"
+                and not (storage := tensor.untyped_storage()).resizable()
+            ):
+                return storage.is_shared() or any(storage.data_ptr() in m for m in self._mappings)
+            return bool(tensor.device.type == "cpu" and tensor.is_shared())
+        return False
+
+    @functools.cached_property
+    def _mappings(self) -> list[range]:
+        """`torch.from_numpy` does not tell whose memory it has."""
+        lines = (line for line in Path("/proc/self/maps").read_bytes().splitlines())
+        spans = (line.split()[0].split(b"-") for line in lines if b" rw-s " in line)
+        return [range(int(start, 16), int(end, 16)) for start, end in spans]
+
+
+def _reduce_mapped(value: Any) -> Any:
     """A read-only copy of an array whose writes reach a file or other processes. Otherwise None.
 
     Mapping the file on the peer would lose writes too, as NFS stores whole pages.

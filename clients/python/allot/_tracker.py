@@ -15,6 +15,7 @@ from allot import _unsent
 from allot._canceller import Canceller, wait_out
 from allot._crew import Crew, first_of
 from allot._job_keeper import JobKeeper
+from allot._marks import Judge
 from allot.client import Client
 from allot.model import TRANSIENT, AllotError, Submission, Task, TaskRequest
 
@@ -106,6 +107,7 @@ class Tracker:
         self._lane = lane
         self.job = job
         self._caller = caller
+        self._judge = Judge()
         self._numbers = count()
         self._cursor: str | None = None
         self._audit_at = time.monotonic() + _AUDIT_PERIOD_S
@@ -178,8 +180,14 @@ class Tracker:
         self._sealed = True
         self.rest()
 
-    def drop(self) -> None:
+    @property
+    def may_grow(self) -> bool:
+        return self._keeper.may_grow
+
+    def drop(self, *, has_failed: bool) -> None:
         """Its executor is gone, though a `map` may still add calls."""
+        if has_failed and not self._inherited:
+            self.break_off()
         self._dropped = True
         self.rest()
 
@@ -192,6 +200,15 @@ class Tracker:
     def close_at_exit(self, *, has_crashed: bool) -> None:
         if not self._inherited and not (self._unsent or self._keeper.holds):
             self._keeper.close_at_exit(has_crashed=has_crashed)
+
+    def accept(self, value: Any) -> Any:
+        """What a call has returned. If that is refused, its job fails unless it has ended."""
+        try:
+            return self._judge.accept(value)
+        except AllotError:
+            with self._lock:
+                self._keeper.fail()
+            raise
 
     def end_chunk(self, *, is_whole: bool) -> None:
         with self._lock:
@@ -451,6 +468,7 @@ class Tracker:
         try:
             outcome = self._caller.outcome(entry.call, task)
             value, error = (outcome, None) if entry.is_chunk else outcome.each[0]
+            value = self.accept(value)
         except BaseException as failure:
             if isinstance(failure, AllotError) and self._tries_again(entry, failure):
                 return

@@ -12,6 +12,10 @@ class Sender(Protocol):
 
     def rest(self) -> None: ...
 
+    def leave_to_parent(self) -> None: ...
+
+    def close_at_exit(self, *, has_crashed: bool) -> None: ...
+
 
 by_job: weakref.WeakValueDictionary[str, Sender] = weakref.WeakValueDictionary()
 

@@ -6,14 +6,18 @@ import itertools
 import os
 import secrets
 import sys
+import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from types import TracebackType
 from typing import Any, Literal, ParamSpec, TypeVar, cast
 
+from allot import _unsent
 from allot._call_store import CallStore, has_store
+from allot._exit_code import has_failed
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
 from allot.model import TaskRequest
@@ -24,6 +28,8 @@ _T = TypeVar("_T")
 _SET_BY_EXECUTOR = ["command", "script", "sleep_ms", "stdin", "stdout", "key", "followed"]
 _SET_BY_EXECUTOR += ["fork_server"]
 _NAME_CHARS = 100
+# An exception that is caught drops its frames' executors, and the exit code often follows at once.
+_DROP_S = 1.0
 
 
 class Executor(futures.Executor):
@@ -112,7 +118,7 @@ class Executor(futures.Executor):
         self._end_job_when_dropped()
 
     def _end_job_when_dropped(self) -> None:
-        weakref.finalize(self, self._tracker.drop).atexit = False  # type: ignore[misc]
+        weakref.finalize(self, _drop_soon, self._tracker).atexit = False  # type: ignore[misc]
 
     @property
     def job(self) -> str:
@@ -192,7 +198,7 @@ class Executor(futures.Executor):
         error = sys.exc_info()[1]
         is_clean_exit = isinstance(error, SystemExit) and not error.code
         # A generator that is read no further is like a loop that ends by `break`.
-        is_clean_exit |= isinstance(error, GeneratorExit) and not _has_crashed()
+        is_clean_exit |= isinstance(error, GeneratorExit) and not has_failed()
         if error is not None and error is not self._handled_at_start and not is_clean_exit:
             self._tracker.break_off()
         self._tracker.close(wait=wait, cancel=cancel_futures)
@@ -215,11 +221,23 @@ class Executor(futures.Executor):
 _executors: weakref.WeakSet[Executor] = weakref.WeakSet()
 
 
+def _drop_soon(tracker: Tracker) -> None:
+    if tracker.may_grow:
+        timer = threading.Timer(_DROP_S, lambda: tracker.drop(has_failed=has_failed()))
+        timer.daemon = True
+        # No thread starts once the program exits, which then closes the job.
+        with suppress(RuntimeError):
+            timer.start()
+    else:
+        tracker.drop(has_failed=False)
+
+
 def _start_afresh() -> None:
     """A child of a fork has none of the threads, and would use the same keys as its parent."""
+    for tracker in list(_unsent.by_job.values()):
+        tracker.leave_to_parent()
     for executor in _executors:
         inherited, executor._tracker = executor._tracker, executor._new_tracker()
-        inherited.leave_to_parent()
         executor._tracker.closed = inherited.closed
         executor._end_job_when_dropped()
 
@@ -227,13 +245,8 @@ def _start_afresh() -> None:
 @atexit.register
 def _close_jobs() -> None:
     """A program need not shut its executors down. Only one that is killed leaves its jobs open."""
-    for executor in list(_executors):
-        executor._tracker.close_at_exit(has_crashed=_has_crashed())
-
-
-def _has_crashed() -> bool:
-    """At a prompt, an exception does not end the program."""
-    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+    for tracker in list(_unsent.by_job.values()):
+        tracker.close_at_exit(has_crashed=has_failed())
 
 
 if hasattr(os, "register_at_fork"):

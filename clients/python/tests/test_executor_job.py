@@ -2,10 +2,9 @@
 
 import contextlib
 import time
-import unittest
 from collections.abc import Iterator
 
-from allot import Client, TaskRequest
+from allot import Client, Executor, TaskRequest
 from tests.test_executor import PATIENCE_S
 from tests.test_shared_processes import SharingTestCase
 
@@ -40,10 +39,26 @@ class ExecutorJobTest(SharingTestCase):
                 job = self.python(START + ending, self.scratch).communicate()[0].split()[0]
                 self.assertEqual(self.state_of(job), state)
 
-    @unittest.expectedFailure  # Python tells its exit handlers no exit code.
-    def test_so_does_a_failing_exit_with_no_shutdown(self) -> None:
-        job = self.python(START + "sys.exit(1)", self.scratch).communicate()[0].split()[0]
-        self.assertEqual(self.state_of(job), "failed")
+    def test_a_program_that_shuts_nothing_down_is_judged_by_its_exit(self) -> None:
+        drops = "def main():\n global pool; own, pool = pool, None\n"
+        endings = {
+            "sys.exit(1)": "failed",
+            "raise SystemExit('bad row')": "failed",
+            f"{drops} 1 / 0\ntry: main()\nexcept Exception: sys.exit('bad row')": "failed",
+            f"{drops} return 1\nsys.exit(main())": "failed",
+            f"{drops} return 0\nsys.exit(main())": "succeeded",
+            "try: sys.exit(1)\nexcept SystemExit: pass": "succeeded",
+        }
+        for ending, state in endings.items():
+            with self.subTest(ending):
+                job = self.python(START + ending, self.scratch).communicate()[0].split()[0]
+                self.assertEqual(self.state_of(job), state)
+
+    def test_the_job_of_an_executor_that_is_dropped_ends(self) -> None:
+        (executor := Executor("batch", self.client)).submit(int)
+        job = executor.job
+        del executor
+        self.assertEqual(self.state_of(job), "succeeded")
 
     def test_an_executor_may_live_inside_an_except_block(self) -> None:
         try:

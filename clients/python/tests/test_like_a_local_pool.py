@@ -131,7 +131,7 @@ class LikeALocalPoolTest(ScriptTestCase):
         text = """
             import random, types, numpy.random as nr
             CFG, RNGS = types.SimpleNamespace(rng=nr.default_rng(1)), {"a": random.Random(1)}
-            BITS, SEEDS, OWN = nr.PCG64(1), nr.SeedSequence(1), [random.Random(1)]
+            BITS, SEEDS = nr.PCG64(1), nr.SeedSequence(1)
             class Sim:
                 shared = random.Random(1)
                 def __init__(self): self.rng = random.Random(1)
@@ -147,7 +147,7 @@ class LikeALocalPoolTest(ScriptTestCase):
             def f(_): return helper(CFG)
             def g(_): return SIM.noise
             def spawns(): return SEEDS.spawn(1)
-            def fixed(_): return nr.default_rng(SEEDS).random(), OWN[0].random()
+            def fixed(_): return nr.default_rng(SEEDS).random()
             DRAWS = a, b, c, d, e, f, g, fixed
         """
         script = f"""{text}

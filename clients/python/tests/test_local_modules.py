@@ -67,14 +67,14 @@ class LocalModulesTest(unittest.TestCase):
         """
         self.assert_prints(["n=1 old none", "n=2 none new"], script)
 
-    def test_a_folder_stands_for_a_data_file_that_is_too_large(self) -> None:
+    def test_a_data_file_that_is_too_large_is_only_named(self) -> None:
         script = """
             write("kit/__init__.py", ""); write("kit/weights", "w" * 2_000_000)
             import kit
             (modules := new()).refresh()
-            print(*sorted(modules.files))
+            print(*sorted(modules.files), modules.files[".left-behind"])
         """
-        self.assert_prints(["kit/__init__.py kit/weights/too-large-to-travel"], script)
+        self.assert_prints([".left-behind kit/__init__.py b'kit/weights'"], script)
 
     def test_modules_in_a_zip_file_go_too(self) -> None:
         script = """

@@ -1,7 +1,4 @@
-"""Open bugs: a call gives another value than in its program, and nothing fails.
-
-Each test passes once the call gives the program's value, or is refused.
-"""
+"""A call gives the value that it would give in its program, or is refused."""
 
 import tempfile
 import textwrap
@@ -35,7 +32,6 @@ class SilentDifferencesTest(alike.ScriptTestCase):
         script = "import csv; csv.field_size_limit(5); here = lambda: csv.field_size_limit()"
         self.assert_alike_or_refused(script)
 
-    @expectedFailure  # caller-2: the client follows only constant keys.
     def test_a_generator_behind_a_computed_key_moves_on(self) -> None:
         script = """
             import random
@@ -46,7 +42,42 @@ class SilentDifferencesTest(alike.ScriptTestCase):
         """
         self.assert_alike_or_refused(script)
 
-    @expectedFailure  # caller-12: a folder stands in for the file.
+    def test_no_two_calls_draw_the_same_numbers_from_a_hidden_generator(self) -> None:
+        text = """
+            import random, numpy.random as nr, scipy.stats
+            def closed_over():
+                rng = nr.default_rng(1)
+                return lambda _: rng.random()
+            DIE, OWN = scipy.stats.uniform(), [random.Random(1) for _ in range(8)]
+            DIE.random_state = nr.RandomState(1)
+            def inner(rngs): return rngs[0].random()
+            def outer(rngs): return inner(rngs)
+            in_a_closure = closed_over()
+            def in_a_library(_): return DIE.rvs()
+            def by_helpers(_): return outer(OWN)
+            def each_its_own(n): return OWN[n].random()
+            def idle(_): return len(OWN)
+        """
+        script = f"""{text}
+            def verdict(fn):
+                with new_pool() as pool:
+                    try: return len({{*pool.map(fn, range(8))}})
+                    except allot.AllotError as error: return "drew the same" in str(error)
+            for home in globals(), vars(own_module("dice", {text!r})):
+                names = "in_a_closure in_a_library by_helpers each_its_own idle"
+                print(*(verdict(home[name]) for name in names.split()))
+        """
+        self.assert_prints("True True True 1 1\nTrue True True 1 1", script, "allot")
+
+    def test_calls_may_each_have_a_generator_with_the_same_seed(self) -> None:
+        script = """
+            import random
+            def draw(rng): return lambda: rng.random()
+            with new_pool() as pool:
+                print(len({pool.submit(draw(random.Random(1))).result() for _ in range(8)}))
+        """
+        self.assert_prints("1", script, "allot")
+
     def test_a_large_data_file_of_a_package_is_a_file(self) -> None:
         script = """
             import time
@@ -54,7 +85,10 @@ class SilentDifferencesTest(alike.ScriptTestCase):
             (home / "weights").write_text("w" * 2_000_000)
             (home / "__init__.py").write_text(
                 "import pathlib\\n"
-                "def trained(): return pathlib.Path(__file__).with_name('weights').is_file()"
+                "def trained():\\n"
+                " try: (file := pathlib.Path(__file__).with_name('weights')).read_text()[9]\\n"
+                " except OSError: pass\\n"
+                " return file.is_file()"
             )
             importlib.invalidate_caches()
             from kit import trained as here
@@ -70,7 +104,15 @@ class SilentDifferencesTest(alike.ScriptTestCase):
         """
         self.assert_alike_or_refused(script)
 
-    @expectedFailure  # caller-14: only a module's own lists and dicts are compared.
+    def test_a_table_of_a_module_that_the_call_imports_keeps_the_order_of_its_set(self) -> None:
+        script = """
+            own_module("model", "PAIRS = list({(str(n), n) for n in range(50)})")
+            def here():
+                import model
+                return model.PAIRS
+        """
+        self.assert_alike_or_refused(script)
+
     def test_a_table_in_an_object_keeps_the_order_of_its_set(self) -> None:
         script = """
             here = own_module("model", '''

@@ -1,9 +1,14 @@
 """A call's effects on folders and mapped files reach its program, or the call fails."""
 
+import configparser
 import contextlib
+import functools
 import glob
 import importlib.util
 import os
+import shutil
+import subprocess
+import sys
 import tempfile
 import time
 import unittest
@@ -64,9 +69,46 @@ class SurroundingsTest(SharingTestCase):
             with self.assertRaisesRegex(AllotError, f"empty one and not {Path.cwd()};"):
                 future.result(PATIENCE_S)
 
-    @unittest.expectedFailure  # Python has no audit event for `stat`.
     def test_so_does_one_that_only_asks_for_a_file_there(self) -> None:
-        future = self.executor().submit(Path("data/a").exists)
+        def asks(name: str) -> list[Any]:
+            return [
+                Path(name).exists,
+                lambda: os.access(name, os.R_OK),
+                functools.partial(os.path.lexists, f"../{self.scratch.name}/{name}"),
+                lambda: configparser.ConfigParser().read(name),
+                lambda: os.system(f"[ -f {name} ]") == 0,
+                lambda: subprocess.getoutput(f"cat {name}* 2>/dev/null"),
+            ]
+
+        executor = self.executor()
+        for future in map(executor.submit, asks("data/none")):
+            self.assertFalse(future.result(PATIENCE_S))
+        for ask in asks("data/a"):
+            with self.assertRaisesRegex(AllotError, "looked for data/a in its working folder"):
+                executor.submit(ask).result(PATIENCE_S)
+        values = executor.map(os.path.exists, ["none", "data/a"] * 40)
+        self.assertFalse(next(values))
+        self.assertRaises(AllotError, next, values)
+
+    def test_and_one_whose_child_lists_it(self) -> None:
+        def with_its_own_files() -> None:
+            subprocess.run([sys.executable, "-c", "import json"], check=True)
+            Path("own/data").mkdir(parents=True)
+            Path("own/data/a").touch()
+            shutil.copytree("own", "copy")
+            subprocess.run("ls; rm -r copy", shell=True, check=True, stdout=subprocess.DEVNULL)
+            shutil.rmtree("own")
+
+        if os.statvfs(self.folder).f_flag & (os.ST_NOATIME | os.ST_NODIRATIME):
+            self.skipTest("it needs times of access")
+        executor = self.executor()
+        executor.submit(with_its_own_files).result(PATIENCE_S)
+        listing = executor.submit(subprocess.check_output, ["ls"])
+        self.assertRaisesRegex(AllotError, "in its working folder", listing.result, PATIENCE_S)
+
+    @unittest.expectedFailure  # Only a shell's own command line shows what a child asks for.
+    def test_and_one_whose_child_asks_for_a_file_there(self) -> None:
+        future = self.executor().submit(subprocess.call, ["perl", "-e", "exit !-e 'data/a'"])
         self.assertRaises(AllotError, future.result, PATIENCE_S)
 
     @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
@@ -88,13 +130,28 @@ class SurroundingsTest(SharingTestCase):
             self.assertIsNone(executor.submit(put, private).result(PATIENCE_S))
 
     @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
-    @unittest.expectedFailure  # `ufunc.at` ignores the flag, as PyTorch does.
     def test_so_does_one_that_does_not_ask_whether_it_may(self) -> None:
         import numpy as np
 
+        def add(array: Any) -> None:
+            np.add.at(array, [0], 1)
+
+        executor, mapped = self.executor(), np.memmap("out", float, "w+", shape=8)
+        for call in (add, mapped), (lambda: add(mapped[::2]),):
+            self.assertRaisesRegex(AllotError, "shared memmap", executor.submit(*call).result)
+        self.assertRaisesRegex(AllotError, "shared memmap", list, executor.map(add, [mapped]))
+
+    @unittest.skipUnless(importlib.util.find_spec("torch"), "it needs PyTorch")
+    def test_and_one_to_a_shared_tensor(self) -> None:
+        torch, np = map(importlib.import_module, ("torch", "numpy"))
         mapped = np.memmap("out", float, "w+", shape=8)
-        future = self.executor().submit(lambda array: np.add.at(array, [0], 1), mapped)
-        self.assertIsNotNone(future.exception(PATIENCE_S))
+        executor = self.executor()
+        for shared in torch.zeros(8).share_memory_(), torch.from_numpy(mapped):
+            self.assertEqual(executor.submit(sum, shared).result(PATIENCE_S), 0)
+            future = executor.submit(lambda tensor: tensor.numpy().fill(1), shared)
+            self.assertRaisesRegex(AllotError, "shared Tensor", future.result, PATIENCE_S)
+        for private in torch.zeros(8), torch.from_numpy(mapped.copy()), torch.eye(2).to_sparse():
+            executor.submit(lambda tensor: tensor.mul_(2).sum(), private).result(PATIENCE_S)
 
     def test_a_preloaded_pytorch_is_seeded_again_for_each_call(self) -> None:
         Path("torch").mkdir()

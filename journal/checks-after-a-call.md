@@ -1,0 +1,34 @@
+# Checks after a Python call
+
+**The problem.** The client guessed before a call whether a copy would do, by reading the call's code. Each tester found another way past the guess: a generator in a closure, a write by `np.add.at`, a table in an object, or `os.path.exists`.
+
+**The design.** The peer looks at what the call really did. `_checks.py` has small generators that run up to their first `yield` before the call, and to their end after it. Only a call that needs one carries it.
+
+| Check | What it compares | Who judges |
+| --- | --- | --- |
+| Shared memory | A checksum of the copy, before and after | The peer |
+| Generators | The state of each that was copied, before and after | The caller refuses a second call that drew from the same state. |
+| Tables | Checksums of a global's texts, sorted and as they are | The peer |
+| The working folder | The paths that were missed | The caller refuses the call if its own folder has one. |
+
+One walk over what a global holds serves both generators and tables, and replaced the rules for lists, dicts and classes. The rules that move a named generator on stay, as a call that works is better than one that is refused.
+
+**Other options.** None of these was built.
+
+- Refusing every draw from a copy would stop `RNGS[i]`, where each call has its own. Moving all copies on would change that program's numbers in silence.
+- Refusing every missed path would stop the libraries that look for optional settings in the working folder.
+- Dangling links for the folder's names would show any process's lookup, by their times of access. That fails on `noatime`, and costs a link for each name in each task.
+
+**Cost.** These are medians of two runs each, on three shared cores and a local pool, before and after.
+
+| Call | Before | After |
+| --- | --- | --- |
+| `submit(abs, 1).result()` | 22.6 and 29.7 ms | 22.1 and 23.1 ms |
+| A `map` of 20,000 such calls | 594 and 754 ms | 649 and 729 ms |
+| One that imports a table of 200,000 texts | 157 and 194 ms | 171 and 179 ms |
+| The sum of a memmap of 100 MB | 474 and 483 ms | 674 and 714 ms |
+| `os.path.exists` in a call | 0.9 µs | 1.1 and 1.6 µs |
+
+The program that goes with each task grew from 10,074 bytes to 10,933, and a call of 250 KB no longer fitted. Short names for its constants, and no repeated imports, brought it to 10,591.
+
+**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, so its job fails only if it has not ended by then. A library's own settings have no baseline to compare with.
