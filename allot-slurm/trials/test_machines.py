@@ -134,6 +134,17 @@ class Machines(SlurmTestCase):
         for _ in range(3):
             self.assertIn(int(self.ok(submit)), range(28_990, 29_000))
 
+    def test_a_jobs_ranks_get_a_port_if_another_job_has_the_one_of_its_id(self) -> None:
+        ports = "srun sh -c 'echo ${MASTER_PORT-none}'; srun sh -c 'echo ${MASTER_PORT-none}'"
+        self.assertEqual(self.job("-n2", ports), ["none"] * 4)
+        job = int(self.ok("sbatch --parsable --hold -n2 -o out job"))
+        other = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        other.bind(("127.0.0.1", 15_000 + job % 10_000))
+        self.ok(f"scontrol release {job}")
+        self.until(lambda: not self.ok(f"squeue -h -j {job}"))
+        [(port, count)] = Counter((self.work / "out").read_text().split()).items()
+        self.assertEqual((port[:1], count), ("2", 4))
+
     def test_a_script_that_outlasts_a_dead_machine_gives_no_result(self) -> None:
         (self.work / "job").write_text("""#!/bin/bash
             srun sh -c 'touch began.$SLURM_PROCID; [ "$SLURM_RESTART_COUNT" ] || sleep 5'

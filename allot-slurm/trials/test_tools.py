@@ -127,6 +127,12 @@ class Tools(SlurmTestCase):
         self.assertIn("fd=999999", self.fails(f"srun {ranks}"))
         self.assertEqual(self.ok(f"srun --mpi=none {ranks}"), "1\n1\n")
 
+    def test_mpich_may_not_give_all_ranks_the_first_machines_devices(self) -> None:
+        # A peer sets this variable where a task has devices, which this pool lacks.
+        mpirun = f"{Path(sys.executable).with_name('mpirun')} -genvall true"
+        self.fails(f"HYDRA_ENV=none sbatch -QW -N2 -o out --wrap '{mpirun}'")
+        self.assertIn("names of devices", (self.work / "out").read_text())
+
     def test_mpich_has_all_its_ranks_on_two_machines(self) -> None:
         (self.work / "ranks.py").write_text("from mpi4py import MPI; print(MPI.COMM_WORLD.size)")
         mpirun = f"{Path(sys.executable).with_name('mpirun')} {sys.executable} ranks.py"

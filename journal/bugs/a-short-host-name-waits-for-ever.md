@@ -1,11 +1,13 @@
-# A short host name waits for ever (carry-14)
+# A short host name waited for ever (carry-14)
 
-**Open.** A model tester of the clients' fixes found it. 0.9.0 has it too.
+A model tester of the clients' fixes found it. 0.9.0 has it too.
 
-**How it shows.** `--host w0` finds `w0.site.test`, but `--host {}` with the item `w0` waits for ever. So does Python's `hosts=["w0"]`.
+**How it showed.** `--host w0` found `w0.site.test`, but `--host {}` with the item `w0` waited for ever. So did Python's `hosts=["w0"]`.
 
-**Cause.** The pool matches `hosts` exactly. The command line looks names up itself, and does so before it fills in items.
+**Cause.** The pool matched `hosts` exactly. The command line looked names up itself, and did so before it filled in items.
 
-No mend was tried.
+**Fix.** The pool matches them as it does exclusions, and the command line's lookup is gone. A new task is refused if one of its names fits two members, unless it names both. Replacing the name at submission would make a resend differ once the machine has left, and would miss a machine that joins later.
 
-**Test.** `test_a_host_is_found_with_or_without_its_domain` in `test_open_bugs.py`.
+**Cost.** Where both `w0` and `w0.site` are members, neither can be chosen alone by name, so it needs a label. A namesake that joins after the task was accepted can get it.
+
+**Tests.** `test_a_host_is_found_with_or_without_its_domain` in `test_open_bugs.py`, `ShapeTest` and `NamedHostsStoriesTest`.

@@ -6,7 +6,7 @@ Model testers of clients and of outside programs found these.
 
 **Cause.** `sbatch` dropped the excluded names that the pool did not know, and names were compared whole.
 
-**Fix.** Every excluded name is sent. `sbatch`, `srun` and `allot submit` turn a name into that of the one known machine which it can mean, with or without a domain, and refuse one that can mean two. A machine that bears the very name wins. The pool applies the loose match to exclusions too, for machines that join later. It keeps the exact match for `hosts`, as it could otherwise put a task on a namesake in silence. A step of a job on one machine no longer ignores these options.
+**Fix.** Every excluded name is sent. `sbatch`, `srun` and `allot submit` turn a name into that of the one known machine which it can mean, with or without a domain, and refuse one that can mean two. A machine that bears the very name wins. The pool applies the loose match to exclusions too, for machines that join later. It first kept the exact match for `hosts`, which [left tasks waiting](a-short-host-name-waits-for-ever.md). A step of a job on one machine no longer ignores these options.
 
 **Cost.** A list of over 256 excluded names is refused, where the unknown ones were dropped. During a roll, a peer of 0.9.0 does not know a later machine by its short name.
 

@@ -8,8 +8,8 @@ Id: ranks-2 of 0.9.0. A model tester of the workers found it.
 
 **Fix.** A task with devices on several machines has `HYDRA_ENV=none`, so ranks inherit the proxy's variables. `HYDRA_LAUNCHER_EXTRA_ARGS` adds `--export=ALL` to `mpirun`'s call of `srun`, so that those are complete also under `--export=NONE`. MPICH 4.0.2 and 5 gave the right names, and a script's own variable, when run plainly, with `SLURM_EXPORT_ENV=NONE`, with `-genv` and with `-genvlist`.
 
-**Left.** `mpirun -genvall` overrides the setting, and still gives the wrong names.
+**The rest.** `mpirun -genvall` overrides the setting, so it is refused: when a step starts MPICH's proxy, the peer looks for that option among the task's processes. An error from `srun` alone made `mpirun` wait for ever, so the refusal also kills it. `test_tools.py` shows that with MPICH 5.
 
-**Test.** `CrewDevicesTest` checks the variables. No test in the project runs MPICH with devices.
+**Test.** `CrewDevicesTest` checks the variables. No test in the project runs MPICH with real devices.
 
 **What failed.** The ranks then also inherited the `SLURM_NTASKS` of the step that starts the proxies, and shared out their rows wrongly. A model tester of the fixes found that (carry-12). That step now has `--preserve-env`.

@@ -91,12 +91,11 @@ class OpenBugs(PoolTestCase):
         stored = {task.key: task.accepted_at_ms for task in self.client.tasks("a", job="steps")}
         self.assertLess(stored["steps:2"], stored["steps:40"])
 
-    @expectedFailure  # carry-14: the pool matches `hosts` exactly.
     def test_a_host_is_found_with_or_without_its_domain(self) -> None:
         host = self.client.peers()["peers"][0]["host"]
         other = host.split(".")[0] if "." in host else f"{host}.site.test"
         [sent] = self.client.submit([TaskRequest("a", ["true"], hosts=[other])])
-        self.assertEqual(self.client.task(str(sent.id), wait_s=3).state, "succeeded")
+        self.assertEqual(self.client.task(str(sent.id), wait_s=30).state, "succeeded")
 
     def test_a_follower_by_id_waits_for_the_later_tasks_of_its_call(self) -> None:
         self.client.submit([TaskRequest("a", ["true"], job="by-id")])

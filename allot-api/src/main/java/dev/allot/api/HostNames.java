@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,11 +24,30 @@ public final class HostNames {
 
   /** Each becomes the machine that it means, or stays as it is if it means none of these. */
   public static List<String> resolveAll(List<String> names, Collection<String> machines) {
-    Map<String, Set<String>> byShortName =
-        machines.stream().collect(groupingBy(HostNames::shortOf, toCollection(TreeSet::new)));
+    Map<String, Set<String>> byShortName = byShortName(machines);
     return names.stream()
         .map(name -> resolve(name, byShortName.getOrDefault(shortOf(name), Set.of())))
         .toList();
+  }
+
+  /** The names that may mean several of these machines, each with those. */
+  public static Map<String, List<String>> ambiguous(Collection<String> machines) {
+    Map<String, List<String>> found = new HashMap<>();
+    byShortName(machines)
+        .forEach(
+            (shortName, namesakes) -> {
+              if (namesakes.size() > 1) {
+                found.put(shortName, List.copyOf(namesakes));
+              }
+              if (namesakes.size() > 1 && namesakes.contains(shortName)) {
+                namesakes.forEach(whole -> found.putIfAbsent(whole, List.of(shortName, whole)));
+              }
+            });
+    return found;
+  }
+
+  private static Map<String, Set<String>> byShortName(Collection<String> machines) {
+    return machines.stream().collect(groupingBy(HostNames::shortOf, toCollection(TreeSet::new)));
   }
 
   private static String resolve(String name, Set<String> namesakes) {

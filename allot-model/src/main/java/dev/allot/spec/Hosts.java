@@ -15,16 +15,18 @@ public record Hosts(@Nullable List<String> only, @Nullable List<String> except) 
         : new Hosts(task.hosts(), task.excludeHosts());
   }
 
-  /** A name that may mean two machines rules out both, and admits only the one that bears it. */
+  /** A name that may mean two machines rules out both. Among the others it is refused. */
   public boolean allow(String host) {
-    if (except != null) {
-      for (String name : except) {
-        if (HostNames.mayBeAlike(name, host)) {
-          return false;
-        }
+    return (except == null || !names(except, host)) && (only == null || names(only, host));
+  }
+
+  private static boolean names(List<String> names, String host) {
+    for (String name : names) {
+      if (HostNames.mayBeAlike(name, host)) {
+        return true;
       }
     }
-    return only == null || only.contains(host);
+    return false;
   }
 
   /** Digests are stored, so this text never changes. */

@@ -32,4 +32,12 @@ class ShapeTest {
     assertThat(Stream.of("w0", "w0.site", "w01", "w1", "w1.site", "w1.other").filter(hosts::allow))
         .containsExactly("w01", "w1.other");
   }
+
+  @Test
+  void andSoItIsChosen() {
+    var hosts = new Hosts(List.of("w0", "w1.site"), null);
+
+    assertThat(Stream.of("w0", "w0.site", "w01", "w1", "w1.site", "w1.other").filter(hosts::allow))
+        .containsExactly("w0", "w0.site", "w1", "w1.site");
+  }
 }

@@ -14,9 +14,11 @@ import dev.allot.slurm.common.HostList;
 import dev.allot.slurm.submit.StepPlan;
 import dev.allot.slurm.submit.StepPlanner;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** What tells a task's first machine of its others, in the terms that MPI and PyTorch read. */
 final class CrewVariables {
@@ -25,6 +27,14 @@ final class CrewVariables {
 
   /** The port that the peer reserves for such a task. */
   static final String PORT = "ALLOT_RESERVED_PORT";
+
+  /** It takes the place of mpirun's srun, as mpirun would wait for ever for one that only fails. */
+  static final List<String> REFUSAL_OF_GENVALL =
+      List.of(
+          "/bin/sh",
+          "-c",
+          "echo \"srun: error: with -genvall, all ranks would get this machine's names of devices;"
+              + " they get all other variables without it\" >&2; sleep 1; kill -KILL $PPID");
 
   /** The ids of jobs and of their elements are all lower. */
   private static final long FIRST_ID = 1_000_000_000_000_000_000L;
@@ -77,6 +87,18 @@ final class CrewVariables {
       own.put("MASTER_PORT", given.getOrDefault("MASTER_PORT", port));
     }
     return own;
+  }
+
+  /** MPICH's option overrules {@code HYDRA_ENV}, and only its own command line shows it. */
+  static boolean passesOnDevices(
+      List<String> step, Map<String, String> ofJob, Supplier<List<Long>> pids) {
+    return ofJob.containsKey("HYDRA_ENV")
+        && ofJob.containsKey(StepPlanner.SLOTS_VARIABLE)
+        && step.stream().anyMatch(word -> word.endsWith("hydra_pmi_proxy"))
+        && pids.get().stream()
+            .flatMap(pid -> ProcessHandle.of(pid).flatMap(each -> each.info().arguments()).stream())
+            .flatMap(Arrays::stream)
+            .anyMatch(word -> word.matches("--?g?envall"));
   }
 
   /**

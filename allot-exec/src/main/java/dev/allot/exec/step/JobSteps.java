@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Step;
 import dev.allot.env.Crew;
 import dev.allot.env.Runner;
 import dev.allot.exec.cell.Cell;
+import dev.allot.exec.cell.Command;
 import dev.allot.exec.cell.OutputRelays;
 import dev.allot.exec.entry.Entrance;
 import dev.allot.exec.keep.KeptRun;
@@ -22,6 +24,7 @@ import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.submit.JobShell;
 import dev.allot.slurm.submit.StepPlan;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.DatagramSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -76,6 +79,7 @@ public final class JobSteps implements AutoCloseable {
   private List<Long> relayPids = List.of();
   private @Nullable Descriptor listener;
   private volatile @Nullable DatagramSocket reservedPort;
+  private Map<String, String> ofOwnPort = Map.of();
 
   /** {@code onRelays} gets the pids, in the cell, of the processes that write the job's files. */
   public JobSteps(
@@ -161,6 +165,21 @@ public final class JobSteps implements AutoCloseable {
     return Stream.of(listener, ofRelays).filter(Objects::nonNull).toList();
   }
 
+  /** As under Slurm, a job's ranks are told of no port, unless another job here has its own. */
+  private synchronized Map<String, String> portOfJob(String id) throws IOException {
+    Long number = Longs.tryParse(id);
+    if (reservedPort == null && number != null && !closed) {
+      try {
+        reservedPort = MasterPort.reserve(MasterPort.ofLightning(number));
+      } catch (BindException _) {
+        int port = MasterPort.findFree();
+        reservedPort = MasterPort.reserve(port);
+        ofOwnPort = Map.of("MASTER_PORT", "" + port);
+      }
+    }
+    return ofOwnPort;
+  }
+
   private synchronized void endCall() {
     kept.endCall(saved());
   }
@@ -211,6 +230,7 @@ public final class JobSteps implements AutoCloseable {
     private final SrunProcess srun;
     private StepTurns.@Nullable Demand demand;
     private int number;
+    private boolean hasSeveralRanks;
     private boolean isOfRelays;
 
     Call(Descriptor connection) {
@@ -266,7 +286,12 @@ public final class JobSteps implements AutoCloseable {
         srun.become(only.command(), only.variables());
         return false;
       }
+      if (CrewVariables.passesOnDevices(words, ofJob, cell.processes()::list)) {
+        srun.become(CrewVariables.REFUSAL_OF_GENVALL, Map.of("PATH", Command.DEFAULT_PATH));
+        return false;
+      }
       number = plan.number();
+      hasSeveralRanks = plan.rankCount() > 1;
       demand = demandOf(plan, request);
       if (demand.bytes() > demand.mostBytes()) {
         throw new IOException(
@@ -322,8 +347,11 @@ public final class JobSteps implements AutoCloseable {
       readers.acquire();
       try {
         SrunProgram.Request request = srun.askAgain();
-        StepPlan plan =
-            StepRequest.answer(request.words(), request.variables(), ofJob, () -> number).plan();
+        Map<String, String> variables = new HashMap<>(request.variables());
+        if (hasSeveralRanks && !variables.containsKey("MASTER_PORT")) {
+          variables.putAll(portOfJob(variables.getOrDefault("SLURM_JOB_ID", "")));
+        }
+        StepPlan plan = StepRequest.answer(request.words(), variables, ofJob, () -> number).plan();
         if (plan == null || !demandOf(plan, request).equals(demand)) {
           throw new IOException("its arguments or variables changed while it waited");
         }

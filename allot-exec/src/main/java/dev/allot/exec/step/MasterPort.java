@@ -42,6 +42,11 @@ final class MasterPort {
         "no port from %d to %d is free for MASTER_PORT".formatted(FIRST, FIRST + COUNT - 1));
   }
 
+  /** The one that Lightning takes in a Slurm job that names none. Another job may have it too. */
+  static int ofLightning(long jobId) {
+    return 15_000 + Math.floorMod(jobId, 10_000);
+  }
+
   /** Fails if another task has reserved it. */
   static DatagramSocket reserve(int port) throws IOException {
     return new DatagramSocket(port, InetAddress.getLoopbackAddress());

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,14 +71,14 @@ public final class Admissibility {
 
   /** Fails the reply, or runs {@code send} if the tasks are admissible or may be a resend. */
   static void check(
-      RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Reply<?> reply, Runnable send) {
+      RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Function<TaskRequest, @Nullable String> problemOf, Reply<?> reply, Runnable send) {
     mayHoldAny(
         rpc,
         lanes,
         tasks.stream()
             .filter(
                 task ->
-                    problem(task, lanes) != null
+problemOf.apply(task) != null
                         && task.key() != null
                         && lanes.leaf(task.lane()) != null)
             .map(
@@ -87,7 +88,7 @@ public final class Admissibility {
             .toList(),
         resent -> {
           for (int i = 0; i < tasks.size(); i++) {
-            String problem = problem(tasks.get(i), lanes);
+            String problem = problemOf.apply(tasks.get(i));
             if (problem != null && (!resent || lanes.leaf(tasks.get(i).lane()) == null)) {
               reply.fail(new ApiError(ApiError.Code.INVALID, "tasks[" + i + "]." + problem));
               return;

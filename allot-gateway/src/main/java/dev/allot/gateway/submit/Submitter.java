@@ -69,6 +69,7 @@ public final class Submitter {
   private final RpcClient rpc;
   private final FreshViews fresh;
   private final SendLines lines;
+  private final Namesakes namesakes = new Namesakes();
 
   /** In units of cost. An array's request is small, so the bound on requests' bytes misses them. */
   private final FairGate arrays = new FairGate(6 * TaskRules.MAX_TASKS_PER_CALL);
@@ -215,7 +216,7 @@ public final class Submitter {
           return;
         }
         viewWillDo &=
-            Admissibility.problem(tasks.get(next), lanes) == null
+            problemNow(tasks.get(next)) == null
                 && NewOptions.allowed(tasks.get(next), router.view().level())
                 && !MadeUpKeys.couldBe(tasks.get(next).key());
         cost += NewTask.cost(TaskSpec.of(tasks.get(next)));
@@ -231,6 +232,11 @@ public final class Submitter {
       }
     }
 
+    private @Nullable String problemNow(TaskRequest task) {
+      String problem = Admissibility.problem(task, lanes);
+      return problem != null ? problem : namesakes.problem(task, router.view());
+    }
+
     private void checkLater(int from, boolean viewWillDoSoFar) {
       later(() -> check(from, viewWillDoSoFar));
     }
@@ -238,7 +244,7 @@ public final class Submitter {
     private void sendUnlessInvalid(View latest) {
       NewOptions.require(batch, latest.level());
       lanes = latest.poolConfig().lanes();
-      Admissibility.check(rpc, lanes, tasks, reply, this::plan);
+      Admissibility.check(rpc, lanes, tasks, this::problemNow, reply, this::plan);
     }
 
     private void plan() {

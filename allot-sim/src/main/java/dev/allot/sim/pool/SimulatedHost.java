@@ -85,7 +85,11 @@ public final class SimulatedHost {
 
   /** From its next start it has a name that stays with it, and not that of its address. */
   public void takeOwnName() {
-    ownName = "host" + machine.index();
+    takeName("host" + machine.index());
+  }
+
+  public void takeName(String name) {
+    ownName = name;
   }
 
   /** From its next start it has that host's node id, as a clone of its image would. */

@@ -61,12 +61,6 @@ public final class SubmitCommand extends Subcommand {
     if (task.lane == null && job.jsonLines == null) {
       task.lane = onlyLane(client);
     }
-    if (task.hosts != null || task.excludeHosts != null) {
-      List<String> known = client.peers().withGone().stream().map(Peers.Peer::host).toList();
-      task.hosts = task.hosts == null ? null : HostNames.resolveAll(task.hosts, known);
-      task.excludeHosts =
-          task.excludeHosts == null ? null : HostNames.resolveAll(task.excludeHosts, known);
-    }
     var warn = new Warnings(err());
     TaskRequest template = task.template(host(), warn);
     if (readersOfInput() == 0
