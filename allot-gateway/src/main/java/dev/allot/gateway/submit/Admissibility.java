@@ -71,14 +71,19 @@ public final class Admissibility {
 
   /** Fails the reply, or runs {@code send} if the tasks are admissible or may be a resend. */
   static void check(
-      RpcClient rpc, LaneTree lanes, List<TaskRequest> tasks, Function<TaskRequest, @Nullable String> problemOf, Reply<?> reply, Runnable send) {
+      RpcClient rpc,
+      LaneTree lanes,
+      List<TaskRequest> tasks,
+      Function<TaskRequest, @Nullable String> problemOf,
+      Reply<?> reply,
+      Runnable send) {
     mayHoldAny(
         rpc,
         lanes,
         tasks.stream()
             .filter(
                 task ->
-problemOf.apply(task) != null
+                    problemOf.apply(task) != null
                         && task.key() != null
                         && lanes.leaf(task.lane()) != null)
             .map(

@@ -38,12 +38,11 @@ class NamedHostsStoriesTest {
   @Test
   void aNameThatFitsTwoIsRefusedExceptInAResend() {
     join("w0.east");
-    List<String> first = stage.submit(1, on("w0").withKey("first"));
+    String first = stage.send(List.of(on("w0").withKey("first"))).getFirst().id();
     join("w0.west");
 
     assertThatThrownBy(() -> stage.submit(1, on("w0"))).hasMessageContaining("w0.east or w0.west");
-    assertThat(stage.send(List.of(on("w0").withKey("first"))).getFirst().id())
-        .isEqualTo(first.getFirst());
+    assertThat(stage.send(List.of(on("w0").withKey("first"))).getFirst().id()).isEqualTo(first);
     assertThat(stage.submit(1, on("w0.west"))).hasSize(1);
     join("w0");
     assertThatThrownBy(() -> stage.submit(1, on("w0.west"))).hasMessageContaining("w0 or w0.west");

@@ -2,8 +2,6 @@ package dev.allot.cli.command.task;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.allot.api.HostNames;
-import dev.allot.api.Peers;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.cli.command.CommandException;
