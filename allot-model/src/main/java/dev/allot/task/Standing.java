@@ -21,7 +21,7 @@ public record Standing(
   /** A borrower keeps this much of its slots, if its lane pays for that much. */
   public static final float FLOOR = 0.1f;
 
-  private static final long MOST_PATIENCE_MS = 25;
+  private static final long MOST_PATIENCE_MS = 100;
   private static final long LENGTHS_IN_PATIENCE = 200;
 
   public Standing(float weight, boolean guaranteed, boolean modest) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Any other write leaves at once, with all that waited in its batch. See journal/fewer-packets.md.
  */
 public final class SharedCommits {
-  /** With fewer writes that could wait, or less patience, few would meet. */
-  private static final int MANY_IN_A_SECOND = 80;
+  /** With fewer writes in the time that one may wait, or less patience, few would meet. */
+  private static final int LEAST_THAT_MEET = 2;
 
   private static final long LEAST_PATIENCE_MS = 5;
 
@@ -23,7 +23,7 @@ public final class SharedCommits {
 
   private long secondEndsAtMs;
   private int inSecond;
-  private boolean many;
+  private int inLastSecond;
   private long lastMs = Long.MIN_VALUE;
   private long nextMs = Long.MAX_VALUE;
   private Loop.@Nullable Timer timer;
@@ -34,7 +34,7 @@ public final class SharedCommits {
 
   /** Runs the work now. Its writes wait only if some others have gone less than this long ago. */
   public void within(long patienceMs, ShardBatch batch, Runnable work) {
-    if (patienceMs < LEAST_PATIENCE_MS || !oneOfMany()) {
+    if (patienceMs < LEAST_PATIENCE_MS || countInSecond() * patienceMs < LEAST_THAT_MEET * 1_000) {
       work.run();
       return;
     }
@@ -50,14 +50,15 @@ public final class SharedCommits {
     }
   }
 
-  private boolean oneOfMany() {
+  /** Counts this write, and gives the count of the last whole second. */
+  private int countInSecond() {
     if (loop.nowMs() >= secondEndsAtMs) {
-      many = inSecond >= MANY_IN_A_SECOND && loop.nowMs() < secondEndsAtMs + 1_000;
+      inLastSecond = loop.nowMs() < secondEndsAtMs + 1_000 ? inSecond : 0;
       inSecond = 0;
       secondEndsAtMs = loop.nowMs() + 1_000;
     }
     inSecond++;
-    return many;
+    return inLastSecond;
   }
 
   /** A shard that has closed meanwhile is never appended, whatever its batch says. */
