@@ -1,5 +1,6 @@
 package dev.allot.scheduler.decider;
 
+import java.util.SequencedSet;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.task.Bid;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Every lane's bids as this peer last heard them, the earliest deadline first. */
 final class BidBook {
   private static final int MOST_DRAWN_FROM = 64;
+  private static final int TRICKLE_SLOTS = 8;
 
   /** Deadlines that differ by more are not mistaken for each other by old news. */
   private static final float ALIKE_MS = 2_000;
@@ -26,7 +28,7 @@ final class BidBook {
           .thenComparingLong(Entry::serial);
 
   private final Map<Integer, List<Entry>> byLane = new HashMap<>();
-  private final Set<Entry> order = new TreeSet<>(EARLIEST_FIRST);
+  private final SequencedSet<Entry> order = new TreeSet<>(EARLIEST_FIRST);
   private final Set<Entry> blocked = new TreeSet<>(EARLIEST_FIRST);
   private long nextSerial;
 
@@ -45,6 +47,13 @@ final class BidBook {
 
   boolean isEmpty() {
     return order.isEmpty();
+  }
+
+  /** Whether some lane wants more than a trickle, whose tasks find free slots by themselves. */
+  boolean anyInEarnest() {
+    return !blocked.isEmpty()
+        || order.reversed().stream()
+            .anyMatch(entry -> !entry.bid.modest() || entry.bid.slots() > TRICKLE_SLOTS);
   }
 
   /** Takes one bid that is newer than gossip, and keeps those for the lane's other shapes. */

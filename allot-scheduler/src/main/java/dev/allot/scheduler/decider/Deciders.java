@@ -47,7 +47,7 @@ public final class Deciders {
   private final Set<Decider> changed = new LinkedHashSet<>();
   private final BidBook bids = new BidBook();
 
-  /** The latest offer of each worker that was declined as no lane had a bid. */
+  /** The latest offer of each worker that was declined as no lane wanted offers. */
   private final Map<PeerId, Long> unbid = new LinkedHashMap<>();
 
   /** The gossip from which the book has each lane's bids, unless it has had later ones. */
@@ -116,7 +116,7 @@ public final class Deciders {
         bids.replace(report.lane(), report.bids());
       }
     }
-    if (!bids.isEmpty()) {
+    if (wantsOffers()) {
       // Told that tasks wait, they offer their slots again at once.
       unbid.forEach(
           (worker, offer) -> mail.tell(worker, new WorkerMessage.Declined(offer, 0, true)));
@@ -299,13 +299,19 @@ public final class Deciders {
       }
     }
     if (offer.slots() > 0) {
-      if (bids.isEmpty() && worker != null) {
+      boolean wanted = wantsOffers();
+      if (!wanted && worker != null) {
         unbid.put(offer.worker(), offer.serial());
       }
       mail.tell(
           offer.worker(),
-          new WorkerMessage.Declined(offer.serial(), offer.slots(), !bids.isEmpty()));
+          new WorkerMessage.Declined(offer.serial(), offer.slots(), wanted));
     }
+  }
+
+  /** In a large pool, thousands of idle workers would answer the bid of a single task. */
+  private boolean wantsOffers() {
+    return pool.linked() == null ? !bids.isEmpty() : bids.anyInEarnest();
   }
 
   long nextSerial() {
