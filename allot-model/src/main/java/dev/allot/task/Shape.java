@@ -1,5 +1,6 @@
 package dev.allot.task;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Built;
@@ -58,7 +59,8 @@ public record Shape(
   private static final double DEFAULT_PART = 0.75;
 
   public Shape {
-    devices = requireNonNullElse(devices, Map.of());
+    // A tick hashes the shape of every run, and only this map does that without an iterator.
+    devices = devices == null || devices.isEmpty() ? Collections.emptyMap() : devices;
   }
 
   /** Of a task that shares its peer. */
