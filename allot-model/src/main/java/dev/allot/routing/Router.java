@@ -1,5 +1,7 @@
 package dev.allot.routing;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
@@ -44,6 +46,7 @@ public final class Router {
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
   private final Set<PeerId> owners = new LinkedHashSet<>();
+  private final Map<PeerId, PeerId> homes = new HashMap<>();
   private final StandingLinks links;
   private final StandbyLinks standbyLinks;
   private final BusyLinks busyLinks;
@@ -83,6 +86,7 @@ public final class Router {
         next.large()
             && owners.stream().anyMatch(owner -> sound(view, owner) && !sound(next, owner));
     view = next;
+    homes.clear();
     if (moved) {
       findOwners();
     }
@@ -113,6 +117,10 @@ public final class Router {
 
   /** The owner that relays for a peer and is first offered its slots. An owner is its own home. */
   public PeerId homeOf(PeerId peer) {
+    return view.member(peer) == null ? findHome(peer) : homes.computeIfAbsent(peer, this::findHome);
+  }
+
+  private PeerId findHome(PeerId peer) {
     if (owners.contains(peer)) {
       return peer;
     }
