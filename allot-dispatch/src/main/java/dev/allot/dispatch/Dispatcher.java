@@ -260,12 +260,12 @@ public final class Dispatcher {
   }
 
   /**
-   * With many lanes or runs it takes a step in each turn, so that starts pass between. It is no bulk work,
+   * With many lanes it takes a step in each turn, so that starts pass between. It is no bulk work,
    * which would give it one part in a thousand if as many lanes sent tasks.
    */
   private void goOn(Tick tick) {
     boolean inSteps =
-        (scheduler.rest() != null || router.view().large()) && context.loop().nowMs() - tick.beganMs < STEPS_WITHIN_MS;
+        scheduler.rest() != null && context.loop().nowMs() - tick.beganMs < STEPS_WITHIN_MS;
     do {
       if (!tick.shardsLeft.isEmpty()) {
         tickShard(shards.get(tick.shardsLeft.remove()), tick.loads);
