@@ -1,6 +1,5 @@
 package dev.allot.task;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Built;
@@ -11,6 +10,7 @@ import dev.allot.spec.Hosts;
 import dev.allot.spec.Resources;
 import dev.allot.spec.TaskSpec;
 import dev.allot.view.Member;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

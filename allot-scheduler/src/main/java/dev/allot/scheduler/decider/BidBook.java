@@ -1,6 +1,5 @@
 package dev.allot.scheduler.decider;
 
-import java.util.SequencedSet;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.task.Bid;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;

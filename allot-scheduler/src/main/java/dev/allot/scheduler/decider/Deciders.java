@@ -303,9 +303,7 @@ public final class Deciders {
       if (!wanted && worker != null) {
         unbid.put(offer.worker(), offer.serial());
       }
-      mail.tell(
-          offer.worker(),
-          new WorkerMessage.Declined(offer.serial(), offer.slots(), wanted));
+      mail.tell(offer.worker(), new WorkerMessage.Declined(offer.serial(), offer.slots(), wanted));
     }
   }
 

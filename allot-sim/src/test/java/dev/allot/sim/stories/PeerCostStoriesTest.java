@@ -135,6 +135,18 @@ class PeerCostStoriesTest implements Observer {
     }
   }
 
+  @Test
+  @Tag("sweep")
+  void aFewEndsOfLongTasksASecondShareTheirCommits() {
+    Stage stage = largePool();
+    fill(stage, 1, 12_000, _ -> random.nextLong(10_000, 30_000));
+    stage.world.runForMs(40_000);
+    countFor(stage, 10_000);
+
+    assertThat(sent.count(Kind.PARCEL) / (10 * 100.0)).isLessThan(4);
+    assertThat(stage.slotsUsed(10_000, "t0")).isGreaterThan(0.99 * 40 * 50);
+  }
+
   private static Stage largePool() {
     return new Stage(8, lanes(1), peers(40, 50));
   }
