@@ -81,7 +81,6 @@ class OpenBugs(PoolTestCase):
         script = "(sleep 0.2; exit 3) &"
         self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
 
-    @expectedFailure  # client-2: the first line of each kind is sent ahead of the others.
     def test_a_limited_jobs_lines_are_sent_in_order_whatever_their_limits(self) -> None:
         lines = [{"command": ["true", str(n), "x" * 30_000], "time_limit_ms": 9} for n in range(40)]
         lines[-1]["time_limit_ms"] = 99

@@ -96,8 +96,14 @@ public sealed interface Request {
   /** Answered with {@link Response.JobPermits}. */
   record ReportPermits(JobPermitReport report) implements Request {}
 
-  /** Asks for a {@link ReportPermits} to this shard. Answered with {@link Response.Reminded}. */
-  record RemindOfPermits(int issuer, @Since(7) @Nullable Long round) implements Request {}
+  /**
+   * Asks for a {@link ReportPermits} to this shard. Answered with {@link Response.Reminded}.
+   *
+   * @param load the jobs whose parked queues it is to bring back and report
+   */
+  record RemindOfPermits(
+      int issuer, @Since(7) @Nullable Long round, @Since(8) @Nullable List<JobRef> load)
+      implements Request {}
 
   /**
    * Answered with {@link Response.Counted}.

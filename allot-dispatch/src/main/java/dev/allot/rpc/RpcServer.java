@@ -296,7 +296,7 @@ public final class RpcServer {
               .issuer()
               .receive(permits.report(), more -> reply.accept(new Response.JobPermits(more)));
       case Request.RemindOfPermits reminder -> {
-        shard.limits().remindedBy(reminder.issuer(), reminder.round());
+        shard.limits().remindedBy(reminder.issuer(), reminder.round(), reminder.load());
         reply.accept(new Response.Reminded());
       }
       case Request.CountUnfinished count ->

@@ -91,9 +91,9 @@ public record TaskSpec(
     return Task.itemOf(job.name(), key, job.position());
   }
 
-  /** Null unless it must start in the order of its job's items. */
+  /** Null unless it starts in the order of its job's items, should that have a limit. */
   public @Nullable Long itemInOrder() {
-    return job.maxRunning() == null || job.afterEach() != null ? null : item();
+    return job.name() == null || job.afterEach() != null ? null : item();
   }
 
   /** Tasks for which this is equal prefer the same peers, which then have their image. */

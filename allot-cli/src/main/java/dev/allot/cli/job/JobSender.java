@@ -78,6 +78,7 @@ public final class JobSender {
   private long total;
   private long withOwnKeys;
   private boolean anyPositions;
+  private boolean limited;
   private long largestBytes = 1;
   private int largestSize = -1;
   private long known;
@@ -287,7 +288,8 @@ public final class JobSender {
   }
 
   private void sendAll(Runnable onBatch) throws IOException {
-    if (total <= batchTasks() || firstOfKind.size() == 1) {
+    // In a limited job, a line that was sent ahead would start before those that it passed.
+    if (total <= batchTasks() || firstOfKind.size() == 1 || limited) {
       inBatches(source, onBatch);
       return;
     }
@@ -389,6 +391,7 @@ public final class JobSender {
     }
     withOwnKeys += task.key() == null ? 0 : 1;
     anyPositions |= isMoved(item);
+    limited |= task.maxRunning() != null;
 
     total++;
   }

@@ -71,7 +71,10 @@ public final class JobErrands {
             other ->
                 rpc.call(
                     other,
-                    new Request.RemindOfPermits(shard.id(), shard.issuer().stored.round()),
+                    new Request.RemindOfPermits(
+                        shard.id(),
+                        shard.issuer().stored.round(),
+                        shard.issuer().stored.takeJobsToLoad(other)),
                     0,
                     Response.Reminded.class,
                     _ -> {},
@@ -96,13 +99,34 @@ public final class JobErrands {
         job.homeIn(lanes()),
         new Request.ReadUnchecked(List.of(job)),
         Response.Records.class,
-        found ->
-            then.accept(
-                found == null
-                    ? null
-                    : found.rows().isEmpty()
-                        ? unrecorded
-                        : new JobRecord(found.rows().getFirst()).items()));
+        found -> {
+          if (found == null || found.rows().isEmpty()) {
+            then.accept(found == null ? null : unrecorded);
+          } else {
+            spreadLimit(issuer, new JobRecord(found.rows().getFirst()), then);
+          }
+        });
+  }
+
+  /** A shard that has yet to hear of a limit which was set later would report no turns. */
+  private void spreadLimit(Shard issuer, JobRecord job, Consumer<StoredItems.@Nullable Sent> then) {
+    StoredItems.Sent sent = job.items();
+    List<Integer> due = job.control().maxRunning() == null ? List.of() : sent.shards();
+    List<Integer> away = new ArrayList<>();
+    Countdown answers = new Countdown(due.size(), () -> then.accept(away.isEmpty() ? sent : null));
+    for (int shard : due) {
+      call(
+          issuer,
+          shard,
+          new Request.ApplyControl(lanes().version(), job.ref, job.control()),
+          Response.Controlled.class,
+          answer -> {
+            if (answer == null) {
+              away.add(shard);
+            }
+            answers.done();
+          });
+    }
   }
 
   private LaneTree lanes() {

@@ -168,7 +168,7 @@ public final class RequestJobs {
     if (task.job().name() != null) {
       JobEntry entry = entryOf(member.lane, task.job().name());
       Long item = task.itemInOrder();
-      anyInOrder |= item != null && !entry.tasks.isEmpty();
+      anyInOrder |= item != null && task.job().maxRunning() != null && !entry.tasks.isEmpty();
       entry.tasks.put(members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task), item));
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
       entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
@@ -617,8 +617,13 @@ public final class RequestJobs {
     }
     TaskSpec spec =
         !(member.meanings.isEmpty() && member.sources.isEmpty()) ? resolved(member) : member.spec;
-    Long lackedItem = opened == null ? null : opened.lackedItem();
-    boolean lacked = lackedItem != null && lackedItem.equals(spec.itemInOrder());
+    boolean lacked =
+        opened != null
+            && opened.lackedItem() != null
+            && opened.lackedItem().equals(spec.itemInOrder())
+            && requireNonNullElse(
+                    opened.control().maxRunning(), requireNonNullElse(spec.job().maxRunning(), 0))
+                > 0;
     return new NewTask(
         member.lane.id(),
         origin,

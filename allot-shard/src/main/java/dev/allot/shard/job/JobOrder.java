@@ -25,6 +25,9 @@ final class JobOrder {
   private final Table<JobRef, Integer, Part> waiting =
       Tables.newCustomTable(new LinkedHashMap<>(), TreeMap::new);
 
+  /** The shards whose turns bear the priority that was last set. The two kinds do not compare. */
+  private final Set<Integer> belowLevel8 = new HashSet<>();
+
   private final StoredItems stored;
 
   private record Placed(int shard, Part part, Turn turn) {}
@@ -42,6 +45,10 @@ final class JobOrder {
         waiting.put(part.job(), after.shard(), part);
       }
     }
+    var _ =
+        after.anyParked() == null
+            ? belowLevel8.add(after.shard())
+            : belowLevel8.remove(after.shard());
     stored.keepOnly(jobs());
     stored.heard(after);
   }
@@ -53,7 +60,8 @@ final class JobOrder {
   /** The shards whose tasks are next, each once for every free permit that is theirs. */
   List<Integer> next(JobRef job, ToIntFunction<Part> free) {
     Map<Integer, Part> parts = waiting.row(job);
-    if (parts.values().stream().allMatch(part -> free.applyAsInt(part) == 0)) {
+    if (parts.values().stream().allMatch(part -> free.applyAsInt(part) == 0)
+        || parts.keySet().stream().map(belowLevel8::contains).distinct().count() > 1) {
       return List.of();
     }
     List<Placed> turns = new ArrayList<>();

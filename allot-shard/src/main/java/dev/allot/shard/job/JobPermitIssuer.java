@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -52,13 +54,13 @@ public final class JobPermitIssuer {
 
   private IntConsumer remind = _ -> {};
   private long nextRollCallMs;
+  private boolean willLookAgain;
 
   public JobPermitIssuer(ShardState state, long term, ShardBatch batch, Loop loop) {
     this.state = state;
     this.batch = batch;
     this.loop = loop;
-    stored =
-        new StoredItems(term, batch, loop, shard -> remind.accept(shard), this::remindNextInOrder);
+    stored = new StoredItems(term, batch, loop, shard -> remind.accept(shard), this::lookAgainSoon);
     order = new JobOrder(stored);
     for (Store.Row row :
         batch.scan(
@@ -87,6 +89,7 @@ public final class JobPermitIssuer {
     boolean changed =
         !holdings(report).equals(had)
             || report.era() > eraOf(report.shard())
+            || (before != null && !Objects.equals(report.anyParked(), before.anyParked()))
             || !inOrder(report).equals(before == null ? List.of() : inOrder(before));
     record(report);
     lineUp(report);
@@ -117,12 +120,24 @@ public final class JobPermitIssuer {
     remindNextInOrder();
   }
 
+  /** Many jobs may hear of their items in one turn, and each look costs them all. */
+  private void lookAgainSoon() {
+    if (!willLookAgain) {
+      willLookAgain = true;
+      loop.afterMicros(
+          0,
+          () -> {
+            willLookAgain = false;
+            batch.guarded(this::remindNextInOrder);
+          });
+    }
+  }
+
   private void remindNextInOrder() {
-    order.jobs().stream()
-        .flatMap(job -> order.next(job, this::free).stream())
-        .distinct()
-        .toList()
-        .forEach(remind::accept);
+    Set<Integer> due = new LinkedHashSet<>();
+    order.jobs().forEach(job -> due.addAll(order.next(job, this::free)));
+    due.addAll(stored.shardsThatMustLoad());
+    due.forEach(remind::accept);
   }
 
   /**

@@ -1,5 +1,9 @@
 package dev.allot.shard.job;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.allot.env.Loop;
 import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.JobRef;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out for an issuer up to which item of a limited job no lower one can still turn up. The
- * job's record says which items are stored, and a round of new reports then has them all.
+ * job's record says which items are stored, and a round of new reports then has them all. A shard
+ * that has parked queues is also asked to load the job's.
  */
 public final class StoredItems {
   private static final long LONGEST_PAUSE_MS = 4_000;
@@ -38,6 +43,8 @@ public final class StoredItems {
 
   private static final class Known {
     long through = Long.MIN_VALUE;
+    List<Integer> shards = List.of();
+    long askToLoadAtMs = Long.MIN_VALUE;
 
     /** Whether it awaits the record, the reports or the end of a pause. */
     boolean busy;
@@ -55,6 +62,11 @@ public final class StoredItems {
   private final Runnable lookAgain;
   private final Map<JobRef, Known> jobs = new HashMap<>();
   private final List<Round> rounds = new ArrayList<>();
+
+  /** For each shard that has parked queues, the jobs that its last report has whole. */
+  private final Map<Integer, Set<JobRef>> loaded = new HashMap<>();
+
+  private final SetMultimap<Integer, JobRef> toLoad = LinkedHashMultimap.create();
   private Source source = (_, _) -> {};
   private long begun;
 
@@ -82,12 +94,39 @@ public final class StoredItems {
 
   /** Whether the reports have every item up to this one. If not, it sets about finding out. */
   boolean covers(JobRef job, long item) {
+    if (item == JobPermitReport.Turn.NO_ITEM) {
+      return true;
+    }
     Known known = jobs.computeIfAbsent(job, _ -> new Known());
     if (item > known.through && !known.busy) {
       known.busy = true;
       source.read(job, sent -> take(known, item, sent));
     }
-    return item <= known.through;
+    if (item > known.through) {
+      return false;
+    }
+    List<Integer> partial =
+        known.shards.stream()
+            .filter(
+                shard ->
+                    loaded.containsKey(shard) && !requireNonNull(loaded.get(shard)).contains(job))
+            .toList();
+    // Each reminder brings a report, which would bring another reminder.
+    if (!partial.isEmpty() && loop.nowMs() >= known.askToLoadAtMs) {
+      known.askToLoadAtMs = loop.nowMs() + REMIND_AFTER_MS / 2;
+      partial.forEach(shard -> toLoad.put(shard, job));
+    }
+    return partial.isEmpty();
+  }
+
+  Set<Integer> shardsThatMustLoad() {
+    return toLoad.keySet();
+  }
+
+  /** For a reminder; null if there are none. */
+  public @Nullable List<JobRef> takeJobsToLoad(int shard) {
+    List<JobRef> due = List.copyOf(toLoad.removeAll(shard));
+    return due.isEmpty() ? null : due;
   }
 
   boolean lacksAny(JobRef job) {
@@ -104,6 +143,7 @@ public final class StoredItems {
       pause(known, Math.clamp((loop.nowMs() - sinceMs) / 4, 1, LONGEST_PAUSE_MS));
     } else {
       known.lacksSinceMs = null;
+      known.shards = sent.shards();
       begun++;
       // A record knows no item that was sent below level 7.
       long through = Math.min(sent.firstMissing() - 1, Math.max(sent.last(), item));
@@ -132,6 +172,12 @@ public final class StoredItems {
   }
 
   void heard(JobPermitReport report) {
+    loaded.compute(
+        report.shard(),
+        (_, _) ->
+            Boolean.TRUE.equals(report.anyParked())
+                ? Set.copyOf(requireNonNull(report.loaded()))
+                : null);
     for (Round round : rounds) {
       if (report.round() != null && report.round() >= round.number) {
         round.awaited.remove(report.shard());

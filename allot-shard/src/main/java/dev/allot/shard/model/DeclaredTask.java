@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key null if it can only come under another key, as its own belongs to a different task
  * @param digest of its content, or {@link #ANY_CONTENT}
- * @param item null unless later items wait for it
+ * @param item null unless later items wait for it, should its job have a limit
  */
 public record DeclaredTask(@Nullable String key, long digest, @Since(7) @Nullable Long item) {
   public static final long ANY_CONTENT = 0;

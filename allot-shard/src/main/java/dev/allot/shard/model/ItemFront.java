@@ -132,6 +132,11 @@ public final class ItemFront {
     }
   }
 
+  /** In the order in which they start. */
+  public IntStream ready() {
+    return ready.stream();
+  }
+
   /** Only a cancel takes one that is not ready. */
   public int first() {
     return (ready.isEmpty() ? awaiting : ready).nextSetBit(0);

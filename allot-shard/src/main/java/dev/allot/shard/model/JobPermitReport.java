@@ -1,6 +1,9 @@
 package dev.allot.shard.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Since;
+import dev.allot.spec.TaskSpec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,9 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param number rises within the term, so that a late report is known
  * @param era see {@link dev.allot.lane.LaneTree#eraOf}
  * @param round the latest of the issuer's rounds of reports that the shard had heard of
+ * @param anyParked whether it may have queues that the parts leave out; null below level 8, where
+ *     turns also bear the priority that was last set on their job
+ * @param loaded jobs of which it has no parked queue even so
  */
 public record JobPermitReport(
-    int shard, long term, long number, List<Part> parts, long era, @Since(7) @Nullable Long round) {
+    int shard,
+    long term,
+    long number,
+    List<Part> parts,
+    long era,
+    @Since(7) @Nullable Long round,
+    @Since(8) @Nullable Boolean anyParked,
+    @Since(8) @Nullable List<JobRef> loaded) {
   /** Answers a part in place of a number of permits: the shards hold more than its limit. */
   public static final int OVERDRAWN = -1;
 
@@ -40,12 +53,16 @@ public record JobPermitReport(
   }
 
   /**
-   * A task's place in its job's order.
+   * A task's place in its job's order, which is fixed when the task is accepted.
    *
+   * @param priority as it was sent
    * @param kind is equal for tasks that wait for the same things, and so become ready together
    */
   @Since(7)
   public record Turn(int priority, long item, int kind, State state) {
+    /** Such tasks come last. It is not the highest number, which stands for no missing item. */
+    public static final long NO_ITEM = Long.MAX_VALUE - 1;
+
     public static final Comparator<Turn> ORDER =
         Comparator.comparingInt(Turn::priority).reversed().thenComparingLong(Turn::item);
 
@@ -58,6 +75,10 @@ public record JobPermitReport(
       KEPT_BACK,
       /** It stands for tasks that the report leaves out. None may pass it. */
       UNLISTED
+    }
+
+    public static long itemOf(TaskSpec task) {
+      return requireNonNullElse(task.itemInOrder(), NO_ITEM);
     }
 
     private static List<Turn> withoutFirstReady(List<Turn> turns, int count) {
@@ -73,7 +94,7 @@ public record JobPermitReport(
   }
 
   public JobPermitReport withParts(List<Part> others) {
-    return new JobPermitReport(shard, term, number, others, era, round);
+    return new JobPermitReport(shard, term, number, others, era, round, anyParked, loaded);
   }
 
   public boolean follows(JobPermitReport other) {

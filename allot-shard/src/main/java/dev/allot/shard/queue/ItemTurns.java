@@ -1,7 +1,6 @@
 package dev.allot.shard.queue;
 
-import com.google.common.collect.Comparators;
-import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import dev.allot.codec.Codec;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,94 +32,129 @@ final class ItemTurns {
   private static final Turn AGAIN =
       new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, 0, Turn.State.READY);
 
-  private record Listed(Turn turn, @Nullable TaskRef task) {}
+  private record Listed(Turn turn, @Nullable TaskQueue queue, @Nullable TaskRef task) {
+    Listed(Turn turn) {
+      this(turn, null, null);
+    }
+  }
 
   /** By queue, those that have a permit, and were never claimed. */
-  private final SetMultimap<Long, TaskRef> permitted = HashMultimap.create(0, 2);
+  private final SetMultimap<TaskQueue, TaskRef> permitted = LinkedHashMultimap.create(0, 2);
+
+  /** Those of the last report's that have left their queues since. */
+  private final Set<TaskRef> gone = new HashSet<>();
+
+  private final ToIntFunction<TaskQueue> priority;
 
   /** The ready turns of the last report. */
   private List<Listed> asked = List.of();
 
-  /** Those of them that have left their queues since. */
-  private final Set<TaskRef> gone = new HashSet<>();
+  /** Whether one of those that have a permit may have an item. */
+  private boolean anyItemPermitted;
+
+  ItemTurns(ToIntFunction<TaskQueue> priority) {
+    this.priority = priority;
+  }
 
   /** Its waiting tasks that may have a permit, less those that pause. */
   int mayStart(TaskQueue queue) {
-    return queue.returned.size() + permitted.get(queue.id).size();
+    return queue.returned.size() + permitted.get(queue).size();
   }
 
-  boolean anyPermitted(TaskQueue queue) {
-    return permitted.containsKey(queue.id);
+  int permitted() {
+    return permitted.size();
   }
 
-  /** Forgets the turns of queues that cannot use them, and counts the waiting tasks with one. */
-  int keep(Collection<TaskQueue> queues, Predicate<TaskQueue> open) {
-    Set<Long> ids = new HashSet<>();
+  /** Forgets the turns of queues that cannot use them, and counts all waiting tasks with one. */
+  int keep(Collection<TaskQueue> near, Predicate<TaskQueue> open) {
     int again = 0;
-    for (TaskQueue queue : queues) {
+    for (TaskQueue queue : near) {
       if (open.test(queue)) {
-        ids.add(queue.id);
         again += queue.returned.size() + queue.pausing.size();
+      } else {
+        forget(queue);
       }
     }
-    permitted.keySet().retainAll(ids);
     return again + permitted.size();
   }
 
-  void left(TaskRef task) {
-    if (!permitted.remove(task.queue(), task)
-        && asked.stream().anyMatch(each -> task.equals(each.task))) {
+  /** Answers whether it had any permit. */
+  boolean forget(TaskQueue queue) {
+    return !permitted.removeAll(queue).isEmpty();
+  }
+
+  void left(TaskQueue queue, TaskRef task) {
+    if (!permitted.remove(queue, task) && asked.stream().anyMatch(each -> task.equals(each.task))) {
       gone.add(task);
     }
   }
 
   void giveUp() {
+    List<TaskQueue> queues = List.copyOf(permitted.keySet());
     permitted.clear();
+    queues.forEach(queue -> queue.lanePart.waiting().update(queue));
   }
 
-  void granted(int count) {
+  void granted(int count, Predicate<TaskQueue> stillNear) {
     for (Listed each : asked.subList(0, Math.min(count, asked.size()))) {
-      if (each.task != null && !gone.contains(each.task)) {
-        permitted.put(each.task.queue(), each.task);
+      if (each.queue != null
+          && each.task != null
+          && !gone.contains(each.task)
+          && stillNear.test(each.queue)) {
+        permitted.put(each.queue, each.task);
+        anyItemPermitted |= each.turn.item() != Turn.NO_ITEM;
       }
     }
   }
 
   /**
-   * The turns to ask for; null if some task has no place in an order.
+   * The turns to ask for; null if no task has an item, so that any order will do.
    *
    * @param lacking how many tasks have had their turn under an earlier owner, and lack a permit
    */
   @Nullable List<Turn> ask(
-      LimitedQueues queues, boolean unordered, Predicate<TaskQueue> open, int lacking, int limit) {
+      LimitedQueues queues, Predicate<TaskQueue> open, int lacking, int limit) {
     List<Listed> all = new ArrayList<>();
-    again(queues.near, open, Math.min(lacking, limit))
-        .forEach(turn -> all.add(new Listed(turn, null)));
+    again(queues.near, open, Math.min(lacking, limit)).forEach(turn -> all.add(new Listed(turn)));
     asked = List.of();
     gone.clear();
-    if (unordered
-        || !queues.near.stream().allMatch(queue -> list(queue, open.test(queue), limit, all))) {
+    anyItemPermitted &= !permitted.isEmpty();
+    if (hasOnlyTasksWithoutItems(queues, all)) {
       return null;
     }
-    queues.farTurns().forEach(turn -> all.add(new Listed(turn, null)));
+    queues.near.forEach(queue -> list(queue, open.test(queue), limit, all));
+    queues.farTurns().forEach(turn -> all.add(new Listed(turn)));
     all.sort(Comparator.comparing(Listed::turn, Turn.ORDER));
     asked = all.stream().filter(each -> each.turn.state() == Turn.State.READY).toList();
     return all.stream().map(Listed::turn).toList();
+  }
+
+  private boolean hasOnlyTasksWithoutItems(LimitedQueues queues, List<Listed> again) {
+    List<TaskQueue> near =
+        queues.near.stream().filter(queue -> unclaimedIn(queue) > 0 && !queue.cancelling).toList();
+    return (!near.isEmpty() || !queues.allNear())
+        && !anyItemPermitted
+        && !queues.mayHaveFarItems()
+        && near.stream().allMatch(queue -> itemAt(queue, 0) == Turn.NO_ITEM)
+        && again.stream().allMatch(each -> each.turn.equals(AGAIN));
+  }
+
+  private static long unclaimedIn(TaskQueue queue) {
+    return queue.waiting() - queue.returned.size() - queue.pausing.size();
   }
 
   /**
    * The turns of tasks that have started before. Each keeps its item's place, as a restored shard
    * may have started a later item than the others have come to.
    */
-  private static List<Turn> again(
-      Collection<TaskQueue> queues, Predicate<TaskQueue> open, int count) {
+  private List<Turn> again(Collection<TaskQueue> queues, Predicate<TaskQueue> open, int count) {
     if (count <= 0) {
       return List.of();
     }
     List<Turn> turns = new ArrayList<>();
     queues.stream()
         .filter(open)
-        .sorted(Comparator.comparingInt(TaskQueue::priority).reversed())
+        .sorted(Comparator.comparingInt(priority).reversed())
         .flatMap(
             queue ->
                 Stream.concat(queue.returned.stream(), queue.pausing.stream())
@@ -135,55 +170,83 @@ final class ItemTurns {
     return turns.subList(0, count);
   }
 
-  private static Turn turnAgainOf(TaskQueue queue, long index) {
+  private Turn turnAgainOf(TaskQueue queue, long index) {
     Long item = queue.load(index).spec().itemInOrder();
-    return item == null ? AGAIN : new Turn(queue.priority(), item, AGAIN.kind(), Turn.State.READY);
+    return item == null
+        ? AGAIN
+        : new Turn(priority.applyAsInt(queue), item, AGAIN.kind(), Turn.State.READY);
   }
 
-  /** A queue cannot reorder, so an item that came after a higher one shares that one's place. */
-  private boolean list(TaskQueue queue, boolean open, int limit, List<Listed> all) {
-    long unclaimed = queue.waiting() - queue.returned.size() - queue.pausing.size();
+  /** An item that stands behind a higher one in its queue shares that one's place. */
+  private void list(TaskQueue queue, boolean open, int limit, List<Listed> all) {
+    long unclaimed = unclaimedIn(queue);
     if (!open && !queue.cancelling && unclaimed < queue.waiting()) {
       // Its retries have given up their permits, and other shards may hear of a release sooner.
       Turn again =
           new Turn(AGAIN.priority(), AGAIN.item(), kindOf(queue.key()), Turn.State.KEPT_BACK);
-      all.add(new Listed(again, null));
+      all.add(new Listed(again));
     }
     if (unclaimed == 0 || queue.cancelling) {
-      return true;
+      return;
     }
-    int most = permitted.size() + (open ? Math.min(limit, MOST_LISTED) : 1);
+    if (!open) {
+      all.add(new Listed(turnOf(queue, itemAt(queue, 0), Turn.State.KEPT_BACK)));
+      return;
+    }
+    int most = permitted.get(queue).size() + Math.min(limit, MOST_LISTED);
+    Turn last =
+        turnOf(queue, queue.items != null ? Turn.NO_ITEM : Long.MIN_VALUE, Turn.State.READY);
+    if (queue.items != null) {
+      queue
+          .items
+          .ready()
+          .limit(most)
+          .mapToObj(index -> new TaskRef(queue.id, index))
+          .filter(task -> !permitted.containsEntry(queue, task))
+          .forEach(task -> all.add(new Listed(last, queue, task)));
+      return;
+    }
     List<OpenTask> tasks = queue.firstUnclaimed(most + 1);
-    int kind = kindOf(queue.key());
-    long place = Long.MIN_VALUE;
+    long item = last.item();
     for (int i = 0; i < tasks.size(); i++) {
       OpenTask task = tasks.get(i);
-      Long item = task.spec().itemInOrder();
-      if (item == null) {
-        return false;
-      }
-      place = Comparators.max(place, item);
-      if (!open) {
-        all.add(new Listed(new Turn(queue.priority(), place, kind, Turn.State.KEPT_BACK), null));
-        return true;
-      }
-      if (i < most && !permitted.containsEntry(queue.id, task.ref())) {
-        all.add(new Listed(new Turn(queue.priority(), place, kind, Turn.State.READY), task.ref()));
+      item = Math.max(item, Turn.itemOf(task.spec()));
+      if (i < most && !permitted.containsEntry(queue, task.ref())) {
+        all.add(
+            new Listed(
+                new Turn(last.priority(), item, last.kind(), Turn.State.READY), queue, task.ref()));
       }
     }
     if (unclaimed > Math.min(most, tasks.size())) {
-      all.add(new Listed(new Turn(queue.priority(), place, kind, Turn.State.UNLISTED), null));
+      all.add(new Listed(new Turn(last.priority(), item, last.kind(), Turn.State.UNLISTED)));
     }
-    return true;
   }
 
-  /** The turn of the queue's next task. One that has no item comes first in its priority. */
-  static Turn firstOf(TaskQueue queue, Turn.State state) {
-    List<OpenTask> first =
-        queue.items == null && !queue.cancelling ? queue.firstUnclaimed(1) : List.of();
-    Long item = first.isEmpty() ? null : first.getFirst().spec().itemInOrder();
-    return new Turn(
-        queue.priority(), item == null ? Long.MIN_VALUE : item, kindOf(queue.key()), state);
+  /** The turn of the queue's first task that lacks a permit; null if none does. */
+  @Nullable Turn nextOf(TaskQueue queue, boolean open) {
+    if (!open) {
+      forget(queue);
+    }
+    int had = permitted.get(queue).size();
+    long due = open && queue.items != null ? queue.items.readyTasks() : unclaimedIn(queue);
+    if (queue.cancelling || had >= due) {
+      return null;
+    }
+
+    return turnOf(queue, itemAt(queue, had), open ? Turn.State.UNLISTED : Turn.State.KEPT_BACK);
+  }
+
+  /** That of an unclaimed task, or a lower one if it would take long to find. */
+  private static long itemAt(TaskQueue queue, int place) {
+    if (queue.items != null) {
+      return Turn.NO_ITEM;
+    }
+    List<OpenTask> first = queue.firstUnclaimed(place + 1);
+    return first.isEmpty() ? Long.MIN_VALUE : Turn.itemOf(first.getLast().spec());
+  }
+
+  private Turn turnOf(TaskQueue queue, long item, Turn.State state) {
+    return new Turn(priority.applyAsInt(queue), item, kindOf(queue.key()), state);
   }
 
   /** Shards hear at different times that a job has ended, a time has come or a peer has joined. */

@@ -2,10 +2,12 @@ package dev.allot.shard.queue;
 
 import com.google.common.collect.Iterables;
 import dev.allot.shard.model.JobPermitReport;
+import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.JobRef;
 import dev.allot.task.TaskRef;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,7 @@ public final class JobLimit {
   /** The shard that issues the job's permits. */
   final int home;
 
-  final LimitedQueues waiting = new LimitedQueues();
+  final LimitedQueues waiting = new LimitedQueues(this::nextTurnOf);
 
   /** Its tasks that are with workers, even if they are parked or were given up as cancelled. */
   public int inUse;
@@ -34,16 +36,21 @@ public final class JobLimit {
   /** Whether it is one of those that the shard keeps in memory for the sake of their order. */
   boolean mayStay;
 
+  /** Whether its issuer needs all of it in memory, as its turn has come on some shard. */
+  boolean loaded;
+
   /** Whether the issuer's last answer was that other tasks of the job have its permits. */
   boolean refused;
 
   /** Whether its lane's turns are sorting its queues. */
   boolean sorting;
 
+  /** The shard's batch that may park it, as it is new in memory; 0 once it has been reported. */
+  long newUntilBatch;
+
   private final Predicate<TaskQueue> placeable;
-  private final ItemTurns turns = new ItemTurns();
+  private final ItemTurns turns;
   private int queues;
-  private int queuesByItem;
 
   /** Of queues. Only a job that gets its limit after it was sent can have so many. */
   private boolean tooMany;
@@ -64,7 +71,14 @@ public final class JobLimit {
   /** Null if anything has changed since. */
   private JobPermitReport.@Nullable Part lastReport;
 
-  JobLimit(JobRef job, int home, Predicate<TaskQueue> placeable) {
+  JobLimit(
+      JobRef job,
+      int home,
+      long batch,
+      Predicate<TaskQueue> placeable,
+      ToIntFunction<TaskQueue> priority) {
+    newUntilBatch = batch + 1;
+    turns = new ItemTurns(priority);
     this.placeable = placeable;
     this.job = job;
     this.home = home;
@@ -73,7 +87,10 @@ public final class JobLimit {
   /** Counts a queue in or out, and answers whether any is left. */
   boolean count(TaskQueue queue, int sign) {
     queues += sign;
-    queuesByItem += queue.items == null ? 0 : sign;
+    if (sign < 0) {
+      waiting.remove(queue);
+      turns.forget(queue);
+    }
     lastReport = null;
     return queues > 0;
   }
@@ -81,7 +98,14 @@ public final class JobLimit {
   /** Answers whether that may change what its other queues can start. */
   boolean changed(TaskQueue queue) {
     lastReport = null;
-    return waiting.changed(queue) || inUse != inUseWhenTrimmed;
+    boolean lostPermits = !open(queue) && turns.forget(queue);
+    return waiting.changed(queue) || lostPermits || inUse != inUseWhenTrimmed;
+  }
+
+  /** No permit is passed on to it before its issuer has heard of it. */
+  void gainedItem() {
+    inUseWhenTrimmed = inOrder ? inUseWhenTrimmed : -1;
+    inOrder = true;
   }
 
   int spare() {
@@ -90,10 +114,10 @@ public final class JobLimit {
 
   /** How many tasks of this queue have a permit. */
   public int spareFor(TaskQueue queue) {
-    if (!waiting.near.contains(queue)) {
-      return 0;
+    if (inOrder) {
+      return Math.min(spare(), turns.mayStart(queue));
     }
-    return inOrder ? Math.min(spare(), turns.mayStart(queue)) : spare();
+    return waiting.near.contains(queue) ? spare() : 0;
   }
 
   /**
@@ -101,17 +125,21 @@ public final class JobLimit {
    * come back for a permit that the job's running tasks set free.
    */
   boolean staysInMemory() {
-    return mayStay || (refused && waiting.allNear());
+    return mayStay || loaded || (refused && waiting.allNear());
   }
 
   boolean hasOrderToKeep() {
+    return fitsInMemory() && inOrder && !waiting.isEmpty();
+  }
+
+  boolean fitsInMemory() {
     tooMany |= waiting.size() > 2 * JobLimits.MOST_QUEUES_PER_LANE;
-    return inOrder && !waiting.isEmpty() && !tooMany;
+    return !tooMany;
   }
 
   /** Call it when a task that was never claimed leaves its queue. */
-  void left(TaskRef task) {
-    turns.left(task);
+  void left(TaskQueue queue, TaskRef task) {
+    turns.left(queue, task);
   }
 
   /** Whether it may have permits to give back, though none of its queues has changed. */
@@ -126,6 +154,17 @@ public final class JobLimit {
     trimAgainAtMs = inOrder || nowMs >= turnEndsAtMs ? nowMs + TURN_MS : turnEndsAtMs;
     int most = inOrder ? hadTurns() : nowMs < turnEndsAtMs ? wanted() : inUse;
     permits = Math.min(permits, overdrawn ? inUse : most);
+    if (turns.permitted() > spare()) {
+      // A task that had no turn has taken one of theirs, so they ask again.
+      forgetTurns();
+    }
+  }
+
+  private void forgetTurns() {
+    if (turns.permitted() > 0) {
+      turns.giveUp();
+      waiting.sortAgain();
+    }
   }
 
   /**
@@ -135,7 +174,7 @@ public final class JobLimit {
     overdrawn = true;
     reported = false;
     permits = Math.min(permits, inUse);
-    turns.giveUp();
+    forgetTurns();
   }
 
   /** Takes the answer to a report, which covers those that the report kept. */
@@ -146,11 +185,11 @@ public final class JobLimit {
     overdrawn = false;
     permits = Math.max(permits, inUse) + more;
     turnEndsAtMs = nowMs + TURN_MS;
-    turns.granted(more);
+    turns.granted(more, waiting.near::contains);
   }
 
   void sortSome() {
-    waiting.sortSome(this::open);
+    waiting.sortSome();
     lastReport = null;
   }
 
@@ -159,26 +198,33 @@ public final class JobLimit {
       return lastReport;
     }
     List<TaskQueue> wereNear =
-        waiting.allNear() || !waiting.sorted()
-            ? List.of()
-            : waiting.advance(this::open, turns::anyPermitted);
+        waiting.allNear() || !waiting.sorted() ? List.of() : waiting.advance();
     reported = true;
+    newUntilBatch = 0;
     int keeps = Math.max(permits, inUse);
-    List<JobPermitReport.Turn> next =
-        turns.ask(
-            waiting,
-            queuesByItem > 0 || waiting.anyFarWithoutItem(),
-            this::open,
-            hadTurns() - keeps,
-            Math.min(waiting.limit(), mostListed));
+    List<Turn> next =
+        turns.ask(waiting, this::open, hadTurns() - keeps, Math.min(waiting.limit(), mostListed));
+
     trimAgainAtMs = inOrder == (next != null) ? trimAgainAtMs : Long.MIN_VALUE;
     inOrder = next != null;
+    if (!inOrder) {
+      forgetTurns();
+    }
     for (TaskQueue queue : Iterables.concat(wereNear, waiting.near)) {
       queue.lanePart.waiting().update(queue);
     }
     lastReport =
         new JobPermitReport.Part(job, waiting.limit(), keeps, Math.max(keeps, wanted()), next);
     return lastReport;
+  }
+
+  private @Nullable Turn nextTurnOf(TaskQueue queue) {
+    int had = turns.mayStart(queue);
+    Turn next = turns.nextOf(queue, open(queue));
+    if (turns.mayStart(queue) != had) {
+      queue.lanePart.waiting().update(queue);
+    }
+    return next;
   }
 
   private int hadTurns() {

@@ -10,15 +10,18 @@ import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +31,15 @@ public final class JobLimits {
   /** An issuer's new owner does not know who was in line. */
   private static final long ASK_AGAIN_MS = 1_000;
 
+  /**
+   * A job that an issuer has asked for stays in memory until nothing of it could start for this
+   * long.
+   */
+  private static final long LOADED_MS = 10_000;
+
   private static final int SHAPES_REMEMBERED = 1_000;
 
-  /** So many limited jobs stay in memory, and are sure to keep their order. */
+  /** So many limited jobs are never parked. Below level 8 only they keep their order. */
   private static final int MOST_IN_ORDER = 1_000;
 
   /** Those queues are in the journal, which a new owner reads in one step. */
@@ -61,6 +70,15 @@ public final class JobLimits {
   private boolean shapesUnknown;
 
   private long reports;
+  private IntSupplier level = () -> 0;
+  private Collection<LanePart> laneParts = List.of();
+  private Loader loader = (_, _) -> null;
+  private boolean atLevel8;
+
+  /** Loads a page of a job's parked queues from this one on. Gives the next, or null. */
+  public interface Loader {
+    @Nullable Long loadPage(JobRef job, long fromId);
+  }
 
   /** Takes a report to a shard, and brings back its answer, or null if there is none. */
   public interface Post {
@@ -83,9 +101,18 @@ public final class JobLimits {
     post = newPost;
   }
 
+  /** Call it as the shard opens, with a live view of its lanes. */
+  public void follow(IntSupplier newLevel, Collection<LanePart> parts, Loader newLoader) {
+    level = newLevel;
+    laneParts = parts;
+    loader = newLoader;
+  }
+
   /** Call it with each view. */
   public void placeBy(Predicate<Shape> anyFits) {
     anyPeerFits = anyFits;
+    shapesUnknown |= atLevel8 != level.getAsInt() >= 8;
+    atLevel8 = level.getAsInt() >= 8;
     if (shapesUnknown
         || !fitting.entrySet().stream()
             .allMatch(shape -> anyFits.test(shape.getKey()) == shape.getValue())) {
@@ -105,6 +132,11 @@ public final class JobLimits {
     shapesUnknown = true;
   }
 
+  /** Shards hear of a new priority at different times, so it moves no task within its job. */
+  private int priorityOf(TaskQueue queue) {
+    return atLevel8 ? queue.key().priority() : queue.priority();
+  }
+
   private boolean placeable(TaskQueue queue) {
     if (fitting.size() > SHAPES_REMEMBERED) {
       shapesUnknown = true;
@@ -114,8 +146,11 @@ public final class JobLimits {
   }
 
   /** An issuer has permits to give, or holds some in this shard's name. */
-  public void remindedBy(int home, @Nullable Long round) {
+  public void remindedBy(int home, @Nullable Long round, @Nullable List<JobRef> load) {
     Issuer issuer = issuer(home);
+    if (load != null) {
+      load.forEach(issuer::load);
+    }
     if (round != null && (issuer.round == null || round > issuer.round)) {
       issuer.round = round;
     }
@@ -142,7 +177,9 @@ public final class JobLimits {
               .limits
               .computeIfAbsent(
                   JobRef.named(lane, queue.key().job()),
-                  job -> new JobLimit(job, home, this::placeable));
+                  job ->
+                      new JobLimit(job, home, batch.number(), this::placeable, this::priorityOf));
+      limit.loaded = issuer(home).askedAtMs.containsKey(limit.job) && limit.fitsInMemory();
       limit.count(queue, 1);
       queue.limit = limit;
     }
@@ -172,7 +209,7 @@ public final class JobLimits {
   public void remove(TaskQueue queue) {
     JobLimit limit = queue.limit;
     if (limit != null) {
-      limit.waiting.remove(queue);
+
       if (!limit.count(queue, -1)) {
         issuer(limit.home).limits.remove(limit.job);
         inOrder.remove(limit);
@@ -212,6 +249,7 @@ public final class JobLimits {
   public void tick() {
     long nowMs = loop.nowMs();
     for (Issuer issuer : issuers.values()) {
+      issuer.letIdleJobsGo(nowMs);
       issuer.limits.values().stream()
           .filter(limit -> limit.isDueATrim(nowMs))
           .forEach(this::changed);
@@ -231,9 +269,17 @@ public final class JobLimits {
     final int home;
     final Map<JobRef, JobLimit> limits = new LinkedHashMap<>();
 
-    List<JobPermitReport.Part> told = List.of();
+    /** The jobs that it has asked for, and when they were last of use. */
+    final Map<JobRef, Long> askedAtMs = new LinkedHashMap<>();
+
+    /** Those of them that have no parked queue left. */
+    final Set<JobRef> loaded = new LinkedHashSet<>();
+
+    /** Empty until it has been told anything. */
+    JobPermitReport told = new JobPermitReport(shard, term, 0, List.of(), 0, null, null, null);
+
     @Nullable Long round;
-    @Nullable Long toldRound;
+
     long toldAtMs;
     boolean first = true;
     boolean busy;
@@ -245,7 +291,66 @@ public final class JobLimits {
     }
 
     boolean wantsMore() {
-      return told.stream().anyMatch(part -> part.wants() > part.keeps());
+      return told.parts().stream().anyMatch(part -> part.wants() > part.keeps());
+    }
+
+    void load(JobRef job) {
+      if (askedAtMs.put(job, loop.nowMs()) == null) {
+        keepLoaded(job, true);
+        loadFrom(job, 0);
+      }
+    }
+
+    private void loadFrom(JobRef job, long fromId) {
+      turns.take(
+          job.lane(),
+          "loading a limited job",
+          () -> {
+            Long next = loader.loadPage(job, fromId);
+            if (next != null) {
+              loadFrom(job, next);
+            } else {
+              loaded.add(job);
+              reportSoon();
+            }
+          });
+    }
+
+    private void keepLoaded(JobRef job, boolean now) {
+      JobLimit limit = limits.get(job);
+      if (limit != null) {
+        limit.loaded = now && limit.fitsInMemory();
+        changed(limit);
+      }
+    }
+
+    void letIdleJobsGo(long nowMs) {
+      for (JobRef job : List.copyOf(loaded)) {
+        if (nowMs - requireNonNull(askedAtMs.get(job)) < LOADED_MS) {
+          continue;
+        }
+        JobLimit limit = limits.get(job);
+        if (limit != null && (limit.inUse > 0 || limit.waiting.limit() > 0)) {
+          askedAtMs.put(job, nowMs);
+        } else {
+          askedAtMs.remove(job);
+          loaded.remove(job);
+          keepLoaded(job, false);
+          reportSoon();
+        }
+      }
+    }
+
+    private boolean anyParked() {
+      return laneParts.stream().anyMatch(part -> !part.waiting().parked().isEmpty());
+    }
+
+    /** Its issuer would have every shard load it, though its turn may be far off. */
+    private boolean mayYetBeParked(JobLimit limit) {
+      return !limit.staysInMemory()
+          && limit.inUse == 0
+          && limit.newUntilBatch > 0
+          && batch.number() <= limit.newUntilBatch;
     }
 
     void reportSoon() {
@@ -281,7 +386,13 @@ public final class JobLimits {
         }
       }
       List<JobPermitReport.Part> parts = new ArrayList<>();
+      boolean anyParked = atLevel8 && anyParked();
+      boolean anyLeftOut = false;
       for (JobLimit limit : limits.values()) {
+        if (anyParked && mayYetBeParked(limit)) {
+          anyLeftOut = true;
+          continue;
+        }
         JobPermitReport.Part part =
             limit.report(Math.max(LEAST_TURNS_PER_JOB, TURNS_PER_REPORT / limits.size()));
         judgeStay(limit);
@@ -292,17 +403,34 @@ public final class JobLimits {
         }
       }
 
-      boolean news = !parts.equals(told) || !Objects.equals(round, toldRound);
+      if (anyLeftOut) {
+        batch.afterCommit(this::reportSoon);
+      }
+      JobPermitReport report =
+          new JobPermitReport(
+              shard,
+              term,
+              reports + 1,
+              parts,
+              era.getAsLong(),
+              round,
+              atLevel8 ? anyParked : null,
+              anyParked ? List.copyOf(loaded) : null);
+      boolean news =
+          !parts.equals(told.parts())
+              || !Objects.equals(round, told.round())
+              || (told.number() > 0
+                  && !(Objects.equals(report.anyParked(), told.anyParked())
+                      && Objects.equals(report.loaded(), told.loaded())));
       if (failed || !(news || mustRepeat)) {
         busy = false;
         return;
       }
       mustRepeat = false;
-      told = parts;
-      toldRound = round;
+      told = report;
+      reports++;
       toldAtMs = loop.nowMs();
-      JobPermitReport report =
-          new JobPermitReport(shard, term, ++reports, parts, era.getAsLong(), round);
+
       Runnable send =
           () -> post.send(home, report, more -> batch.guarded(() -> answered(parts, more)));
       // Until the end of a task is committed, a new owner could take it to be running. Nor is an

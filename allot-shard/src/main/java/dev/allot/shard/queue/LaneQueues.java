@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,11 @@ public final class LaneQueues {
           .thenComparingLong(queue -> queue.entry.account.running)
           .thenComparingDouble(queue -> queue.entry.account.hadMs)
           .thenComparingLong(queue -> queue.entry.turn);
+
+  /**
+   * Each start moves all the queues of its key. Beyond these, tasks stand in the order they came.
+   */
+  private static final int MOST_RUNS = 32;
 
   private final SetMultimap<String, TaskQueue> byJob = LinkedHashMultimap.create(1, 1);
   private final Map<QueueKey, Account> byKey = new HashMap<>();
@@ -153,6 +160,27 @@ public final class LaneQueues {
 
   public Set<TaskQueue> ofJob(String job) {
     return byJob.get(job);
+  }
+
+  /**
+   * The queue that a new task joins, or null if it needs a new one. A queue cannot reorder, so it
+   * is a run of rising items. A limited job's tasks with no item, which come last, have their own.
+   */
+  public @Nullable TaskQueue queueFor(QueueKey key, long item, Predicate<TaskQueue> takesTasks) {
+    Account account = byKey.get(key);
+    List<TaskQueue> alike = account == null ? List.of() : account.queues;
+    for (TaskQueue queue : alike.reversed()) {
+      if (!takesTasks.test(queue)) {
+        continue;
+      }
+      if (queue.waiting() == 0 || queue.cancelling) {
+        return queue;
+      }
+      if (key.maxRunning() == 0 || (queue.lastItem == Turn.NO_ITEM) == (item == Turn.NO_ITEM)) {
+        return item >= queue.lastItem || alike.size() >= MOST_RUNS ? queue : null;
+      }
+    }
+    return null;
   }
 
   /** How many of its waiting tasks wait for other jobs. */

@@ -1,5 +1,7 @@
 package dev.allot.shard.queue;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
@@ -8,7 +10,6 @@ import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,20 +18,19 @@ import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queues in which a limited job's tasks wait on one shard. Each task may have its own, so only
- * the first few are <em>near</em>: they alone get permits, and are looked at with each change.
+ * the first few are <em>near</em>: they alone ask for permits, and are looked at with each change.
+ * The others keep the permits that they have.
  */
 final class LimitedQueues {
   private static final int MOST_NEAR = 32;
 
   /** Besides those, as the first ones may all wait for a peer that later ones do not need. */
   private static final int NEAR_OF_EACH_SHAPE = 4;
-
-  /** No more come near while this many have permits that they cannot use yet. */
-  private static final int MOST_PERMITTED = 1_000;
 
   private static final int MOST_KEPT_BACK_LISTED = 1_000;
   private static final int SORTED_PER_STEP = 100;
@@ -39,7 +39,10 @@ final class LimitedQueues {
       Comparator.comparing(Far::turn, Turn.ORDER).thenComparingLong(each -> each.queue.id);
 
   /** A queue as it was when it was sorted. Its limit is 0 if it was kept back. */
-  private record Far(TaskQueue queue, Turn turn, int limit, boolean withoutItem) {}
+  private record Far(TaskQueue queue, Turn turn, int limit) {}
+
+  /** Stands for the turn of a queue that asks for none. */
+  private static final Turn NONE = new Turn(0, Turn.NO_ITEM, 0, Turn.State.KEPT_BACK);
 
   /** The oldest first, as they take their turns in the order in which they get permits. */
   final Set<TaskQueue> near = new TreeSet<>(Comparator.comparingLong(queue -> queue.id));
@@ -47,17 +50,22 @@ final class LimitedQueues {
   /** They have changed, and the next report finds their places. */
   private final SequencedSet<TaskQueue> unsorted = new LinkedHashSet<>();
 
-  private final Map<TaskQueue, Far> far = new HashMap<>();
+  private final Map<TaskQueue, Far> far = new LinkedHashMap<>();
   private final NavigableSet<Far> ready = new TreeSet<>(ORDER);
   private final SetMultimap<Shape, Far> readyByShape =
       Multimaps.newSetMultimap(new LinkedHashMap<>(), () -> new TreeSet<>(ORDER));
   private final NavigableSet<Far> keptBack = new TreeSet<>(ORDER);
   private final TreeMultiset<Integer> farLimits = TreeMultiset.create();
 
-  private int farWithoutItem;
+  private final Function<TaskQueue, @Nullable Turn> nextTurn;
+  private int farWithItem;
 
-  boolean anyFarWithoutItem() {
-    return farWithoutItem > 0;
+  LimitedQueues(Function<TaskQueue, @Nullable Turn> nextTurn) {
+    this.nextTurn = nextTurn;
+  }
+
+  boolean mayHaveFarItems() {
+    return farWithItem > 0 || !sorted();
   }
 
   boolean isEmpty() {
@@ -94,45 +102,36 @@ final class LimitedQueues {
       readyByShape.remove(queue.key().shape(), known);
       keptBack.remove(known);
       farLimits.remove(known.limit);
-      farWithoutItem -= known.withoutItem ? 1 : 0;
+      farWithItem -= known.turn.item() == Turn.NO_ITEM ? 0 : 1;
     }
     unsorted.remove(queue);
     return near.remove(queue);
   }
 
-  /** For when other peers fit their tasks. */
+  /** For when other peers fit their tasks, or their permits are gone. */
   void sortAgain() {
-    unsorted.addAll(ready.stream().map(Far::queue).toList());
-    unsorted.addAll(keptBack.stream().map(Far::queue).toList());
+    List<TaskQueue> all = List.copyOf(far.keySet());
+    all.forEach(this::remove);
+    unsorted.addAll(all);
   }
 
   boolean sorted() {
     return unsorted.isEmpty();
   }
 
-  void sortSome(Predicate<TaskQueue> open) {
+  void sortSome() {
     for (int i = 0; i < SORTED_PER_STEP && !unsorted.isEmpty(); i++) {
-      moveFar(unsorted.getFirst(), open);
+      moveFar(unsorted.getFirst());
     }
   }
 
   /** Brings the first ones near, once all are sorted. Answers with those that were near before. */
-  List<TaskQueue> advance(Predicate<TaskQueue> open, Predicate<TaskQueue> permitted) {
+  List<TaskQueue> advance() {
     List<TaskQueue> before = List.copyOf(near);
-    int room = MOST_PERMITTED;
-    for (TaskQueue queue : before) {
-      if (permitted.test(queue)) {
-        room--;
-      } else if (!hasStarted(queue)) {
-        moveFar(queue, open);
-      }
-    }
-    List<Far> first =
-        new ArrayList<>(ready.stream().limit(Math.clamp(room, 0, MOST_NEAR)).toList());
-    if (room > 0) {
-      for (Collection<Far> alike : readyByShape.asMap().values()) {
-        alike.stream().limit(NEAR_OF_EACH_SHAPE).forEach(first::add);
-      }
+    before.stream().filter(queue -> !hasStarted(queue)).forEach(this::moveFar);
+    List<Far> first = new ArrayList<>(ready.stream().limit(MOST_NEAR).toList());
+    for (Collection<Far> alike : readyByShape.asMap().values()) {
+      alike.stream().limit(NEAR_OF_EACH_SHAPE).forEach(first::add);
     }
     for (Far each : first) {
       remove(each.queue);
@@ -169,19 +168,18 @@ final class LimitedQueues {
     return least;
   }
 
-  private void moveFar(TaskQueue queue, Predicate<TaskQueue> open) {
+  private void moveFar(TaskQueue queue) {
     remove(queue);
-    boolean isReady = open.test(queue) && (queue.items == null || queue.ready() > 0);
-    Turn turn = ItemTurns.firstOf(queue, isReady ? Turn.State.UNLISTED : Turn.State.KEPT_BACK);
-    boolean withoutItem = turn.item() == Long.MIN_VALUE && !queue.cancelling && !queue.skipping;
-    Far place = new Far(queue, turn, queue.open() ? queue.maxRunning() : 0, withoutItem);
-    farWithoutItem += withoutItem ? 1 : 0;
+    Turn turn = nextTurn.apply(queue);
+    Far place =
+        new Far(queue, requireNonNullElse(turn, NONE), queue.open() ? queue.maxRunning() : 0);
+    farWithItem += place.turn.item() == Turn.NO_ITEM ? 0 : 1;
     far.put(queue, place);
     farLimits.add(place.limit);
-    if (isReady && !queue.cancelling) {
+    if (turn != null && turn.state() == Turn.State.UNLISTED) {
       ready.add(place);
       readyByShape.put(queue.key().shape(), place);
-    } else if (!queue.cancelling) {
+    } else if (turn != null) {
       keptBack.add(place);
     }
   }

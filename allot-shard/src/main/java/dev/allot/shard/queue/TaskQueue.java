@@ -7,6 +7,7 @@ import dev.allot.shard.model.Gate;
 import dev.allot.shard.model.ItemFront;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobNotes;
+import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
@@ -103,6 +104,9 @@ public final class TaskQueue {
   public int claims;
   public long running;
   public long usedAtMs;
+
+  /** The item of its last task. One that is not known counts as the highest. */
+  long lastItem = Turn.NO_ITEM;
 
   private final QueueKey key;
   private final ShardBatch batch;
@@ -352,6 +356,10 @@ public final class TaskQueue {
       times = QueueTimes.beginning(nowMs);
     }
     appendedAtMs = nowMs;
+    lastItem = Turn.itemOf(spec);
+    if (limit != null && lastItem != Turn.NO_ITEM) {
+      limit.gainedItem();
+    }
     OpenTask task = front.append(spec, nowMs);
     waitingBytes += task.storedBytes();
     if (items != null) {
@@ -381,14 +389,14 @@ public final class TaskQueue {
     waitingBytes = Math.max(0, waitingBytes - task.storedBytes());
     waitingItems.left(task);
     if (limit != null) {
-      limit.left(task.ref());
+      limit.left(this, task.ref());
     }
   }
 
   /** Forgets a task that was cancelled in its place. */
   public void drop(TaskRef task) {
     if (limit != null) {
-      limit.left(task);
+      limit.left(this, task);
     }
     if (items == null) {
       front.drop(task);

@@ -103,6 +103,7 @@ public final class Parking {
     this.state = state;
     this.batch = batch;
     this.jobs = jobs;
+    state.limits.follow(() -> state.level, state.laneParts.values(), this::loadPage);
     for (LanePart lanePart : state.laneParts.values()) {
       ParkedCounts.Row row =
           batch.get(RowKeys.parkedCounts(lanePart.lane()), ParkedCounts.Row.class);

@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import dev.allot.api.Submission;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobControl;
+import dev.allot.shard.model.JobPermitReport;
 import dev.allot.shard.model.KeyRow;
 import dev.allot.shard.model.NewTask;
 import dev.allot.shard.model.QueueKey;
@@ -67,14 +68,14 @@ public final class ShardBacklog {
       return Admitted.MOVED;
     }
     QueueKey key = QueueKey.of(task);
-    TaskQueue queue = state.queuesByKey.get(key);
+    TaskQueue queue = queueFor(key, spec);
     String refusal =
         task.refusalIfNew() != null ? task.refusalIfNew().message() : refusal(task, key, queue);
     if (refusal != null) {
       return Admitted.refused(refusal);
     }
     if (queue == null || queue.full()) {
-      state.queuesByKey.remove(key);
+
       queue = state.addQueue(QueueRow.empty(state.nextQueue++, key));
     }
     state.cache.parts.useLevel(state.level);
@@ -84,6 +85,19 @@ public final class ShardBacklog {
     state.changed(queue);
     state.acceptedInTerm++;
     return new Admitted(Submission.Status.ACCEPTED, ref, null, task.jobId(), null);
+  }
+
+  private @Nullable TaskQueue queueFor(QueueKey key, TaskSpec spec) {
+    TaskQueue first = state.queuesByKey.get(key);
+    return first == null
+        ? null
+        : first
+            .lanePart
+            .waiting()
+            .queueFor(
+                key,
+                JobPermitReport.Turn.itemOf(spec),
+                queue -> queue.id >= first.id && !queue.gate.decided());
   }
 
   /** Reads a task that must have no result yet. */

@@ -4,6 +4,7 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Multimaps;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Submission;
@@ -14,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Ways in which a job that runs one task at a time loses the order of its items. */
+/** Ways in which a job that runs one task at a time used to lose the order of its items. */
 class LostOrderStoriesTest {
   private static final int ITEMS = 40;
   private static final TaskRequest STEP =
@@ -26,14 +28,61 @@ class LostOrderStoriesTest {
   private final Stage stage = new Stage(8, Map.of("a", lane(1)), peers(8, 8));
 
   @Test
-  @ExpectedToFail(
-      value = "client-9: a shard that meets a task with no item reports no turns",
-      withExceptions = AssertionError.class)
   void aTaskWithNoItemLeavesTheOthersInOrder() {
     stage.submit(items(STEP));
     stage.submit(List.of(STEP.withKey("report")));
 
     assertAllRunInOrder();
+  }
+
+  @Test
+  void soDoManyThatAreSentBetweenThem() {
+    stage.submit(
+        items(STEP).stream()
+            .flatMap(
+                item -> Stream.of(STEP.withKey(String.valueOf(item.key()).replace(':', '-')), item))
+            .toList());
+    assertAllRunInOrder();
+  }
+
+  @Test
+  void itemsThatComeLateTakeTheirPlaces() {
+    List<TaskRequest> held = items(STEP.toBuilder().hold(true).build());
+    stage.submit(held.subList(ITEMS / 2, ITEMS));
+    stage.submit(held.subList(0, ITEMS / 2));
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), null, reply));
+    assertAllRunInOrder();
+  }
+
+  @Test
+  @Tag("sweep")
+  void jobsKeepTheirOrderThoughTheyAreParked() {
+    Stage crowded = new Stage(2, Map.of("a", lane(1)), peers(4, 32));
+    for (int part = 0; part < 2; part++) {
+      crowded.submit(jobs("held" + part + "-", 550, 12, STEP.toBuilder().hold(true).build()));
+    }
+    crowded.submit(
+        jobs("plain", 3_000, 1, STEP.toBuilder().maxRunning(null).sleepMs(400L).build()));
+    crowded.submit(jobs("ready", 10, 8, STEP));
+    crowded.submit(jobs("later", 10, 8, STEP.toBuilder().after(List.of("plain2999")).build()));
+    crowded.world.runForMs(20_000);
+
+    var runs = crowded.runs(run -> run.request().maxRunning() != null);
+    assertThat(Multimaps.index(runs, run -> run.request().job()).asMap().values())
+        .hasSize(20)
+        .allSatisfy(job -> assertThat(job).map(run -> run.request().key()).hasSize(8).isSorted());
+  }
+
+  private static List<TaskRequest> jobs(String stem, int count, int items, TaskRequest task) {
+    return IntStream.range(0, count * items)
+        .mapToObj(
+            i ->
+                task.toBuilder()
+                    .job(stem + i / items)
+                    .key(stem + i / items + ":" + i % items)
+                    .build())
+        .toList();
   }
 
   @Test
@@ -49,9 +98,6 @@ class LostOrderStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "client-14: shards hear of a new priority at different times",
-      withExceptions = AssertionError.class)
   void aNewPriorityForTheWholeJobMovesNoItem() {
     stage.submit(items(STEP));
     // Each peer in turn hears late of a change.
@@ -67,10 +113,6 @@ class LostOrderStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a queue keeps the order in which its tasks came, which only a limited job's sender minds",
-      withExceptions = AssertionError.class)
   void tasksThatWereSentBeforeTheLimitGetTheirTurnsByItem() {
     stage.submit(items(STEP.toBuilder().maxRunning(null).hold(true).build()).reversed());
     var change = new JobChange("a", "j", false, null, null, 1);

@@ -95,9 +95,6 @@ class UnkeptJobRulesStoriesTest {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail(
-      value = "heavy-2: no queue gets a permit while 1,000 have ones that they cannot use",
-      withExceptions = AssertionError.class)
   void smallItemsStartBehindOverAThousandThatWaitForALargePeer() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 4), peers(1, 8, "large"));
     stage.submit(
