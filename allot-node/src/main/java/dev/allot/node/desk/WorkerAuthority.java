@@ -151,6 +151,11 @@ public final class WorkerAuthority implements PeerTls.Keyring {
     return WorkerGrant.signedBy(authority, certificate).credential();
   }
 
+  @Override
+  public boolean checksWorkers() {
+    return tokens != null;
+  }
+
   JoinTerms termsOf(Credential credential) throws RefusedWorkerException {
     JoinTokens known = tokens;
     JoinTerms terms = known == null ? null : known.termsOf(credential);

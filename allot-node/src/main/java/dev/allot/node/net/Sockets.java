@@ -26,6 +26,8 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.channel.ChannelHandler;
+import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -92,6 +94,7 @@ public final class Sockets {
       Function<Channel, Handover.Destination> destinations, BiConsumer<String, Throwable> onFailure)
       throws IOException {
     var callers = new Callers(OpenFiles::forHandshakes);
+    var line = new WorkersLine(handshakes.next(), tls::checksWorkers);
     listen(
         handshakes.next(),
         listen,
@@ -105,9 +108,16 @@ public final class Sockets {
                   self.get(),
                   destinations,
                   cause -> onFailure.accept(caller, cause));
-          SslHandler handler = tls.asServer(channel);
-          callers.add(channel, handler.handshakeFuture());
-          secure(channel, handler, handover);
+          Promise<Channel> secured = channel.eventLoop().newPromise();
+          channel.closeFuture().addListener(_ -> secured.trySuccess(channel));
+          callers.add(channel, secured);
+          Supplier<SslHandler> handshake =
+              () -> {
+                SslHandler handler = tls.asServer(channel);
+                handler.handshakeFuture().addListener(_ -> secured.trySuccess(channel));
+                return handler;
+              };
+          secure(channel, line.newDoor(handshake), handover);
         });
   }
 
@@ -241,7 +251,7 @@ public final class Sockets {
         });
   }
 
-  private static void secure(Channel channel, SslHandler handler, Handover handover) {
+  private static void secure(Channel channel, ChannelHandler handler, Handover handover) {
     channel.pipeline().addLast(handover).addFirst(handler);
   }
 

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -34,6 +36,9 @@ public final class PeerTls {
 
   /** Names one between two machines of a task, which know each other by its ticket alone. */
   public static final String MEMBER_PROTOCOL = "allot-member/1";
+
+  /** The server name that a worker's link asks for. It proves nothing, and lets others go first. */
+  public static final String NAME_FOR_WORKERS = "for-workers.allot.invalid";
 
   private static final AttributeKey<List<String>> ACCEPTED = AttributeKey.valueOf("accepted");
   private static final AttributeKey<Boolean> SELF_MADE = AttributeKey.valueOf("self-made");
@@ -54,6 +59,11 @@ public final class PeerTls {
 
     /** Who holds this certificate. It throws unless it is a worker's that is not revoked. */
     Credential vouchFor(X509Certificate certificate) throws CertificateException;
+
+    /** False while it would refuse every worker, for all that it knows. */
+    default boolean checksWorkers() {
+      return true;
+    }
 
     default boolean hasExpired(X509Certificate certificate) {
       return false;
@@ -118,7 +128,19 @@ public final class PeerTls {
   }
 
   public SslHandler asClient(Channel channel) {
-    return contextsFor(channel).client().newHandler(channel.alloc());
+    Contexts now = contextsFor(channel);
+    SslHandler handler = now.client().newHandler(channel.alloc());
+    if (WorkerGrant.isClaimedBy(now.own().certificate())) {
+      // A host that is given to newHandler would also make it resume sessions.
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setServerNames(List.of(new SNIHostName(NAME_FOR_WORKERS)));
+      handler.engine().setSSLParameters(parameters);
+    }
+    return handler;
+  }
+
+  public boolean checksWorkers() {
+    return keyring.checksWorkers();
   }
 
   /** For a connection that carries a command's streams, and no messages. */
