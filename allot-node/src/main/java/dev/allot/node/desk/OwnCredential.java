@@ -57,11 +57,6 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
   private static final long LOOK_MS = 100;
   private static final long RENEW_BEFORE_MS = WorkerAuthority.LIFETIME.toMillis() / 3;
 
-  /**
-   * A worker that has been out of touch for this long asks whether its certificate is the cause.
-   */
-  private static final long DOUBT_AFTER_MS = 2_000;
-
   private static final long FIRST_PAUSE_MS = 200;
   private static final long LONGEST_PAUSE_MS = 15_000;
 
@@ -84,7 +79,6 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
   private final AtomicBoolean wanted = new AtomicBoolean();
   private final RandomGenerator jitter = new SplittableRandom();
   private volatile Held held;
-  private volatile long inTouchAtMs = nowMs();
   private volatile long dateMs;
 
   // This is for the loop.
@@ -121,8 +115,6 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
     } else {
       held = enrol(requireNonNull(token), authoritiesIn(caFile));
       save(held);
-      // Its certificate cannot be why it has yet to be admitted.
-      inTouchAtMs = nowMs() + LONGEST_PAUSE_MS;
     }
   }
 
@@ -227,7 +219,6 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
     if (view == null || !peer.ready()) {
       return;
     }
-    inTouchAtMs = nowMs();
     dateMs = peer.dateMs();
     desks.follow(view);
     List<String> keys = view.poolConfig().wrappedKeysOrNone();
@@ -243,8 +234,7 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
     boolean due =
         dateMs != 0
             && (leftMs < RENEW_BEFORE_MS || leftMs > 2 * WorkerAuthority.LIFETIME.toMillis());
-    boolean outOfTouch = nowMs() - inTouchAtMs > DOUBT_AFTER_MS;
-    if (!due && !outOfTouch && !wanted.get()) {
+    if (!due && !wanted.get()) {
       pauseMs = nowMs() - triedAtMs > LONGEST_PAUSE_MS ? FIRST_PAUSE_MS : pauseMs;
       return;
     }

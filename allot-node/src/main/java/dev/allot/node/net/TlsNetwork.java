@@ -30,6 +30,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +76,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   /** Who was last found at each address, for messages to whoever listens there. */
   private final Map<Address, Link> foundAt = new HashMap<>();
 
+  private final SetMultimap<Address, Contact> sharedDials = LinkedHashMultimap.create();
   private final Deque<Link> toFlush = new ArrayDeque<>();
 
   /** Every open connection, with its link once it has one. */
@@ -263,14 +267,34 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   void dial(Contact to) {
-    sockets.dial(
-        to.address(), channel -> destinationOf(channel, to), failure -> dialFailed(to, failure));
+    // It may have got a connection while it waited for its turn.
+    if ((to.id().equals(PeerId.ANY) ? linkAt(to.address()) : link(to)).connection() != null) {
+      link(to).dialAnswered();
+    } else if (!sharesDial(to)) {
+      sockets.dial(
+          to.address(), channel -> destinationOf(channel, to), failure -> dialFailed(to, failure));
+    }
+  }
+
+  /** A worker calls a silent peer both by its id and by its address, and needs one connection. */
+  private boolean sharesDial(Contact to) {
+    if (listener == null || listener.credential() == null) {
+      return false;
+    }
+    sharedDials.put(to.address(), to);
+    return sharedDials.get(to.address()).size() > 1;
+  }
+
+  /** The links that a dial was for, now that it has ended. */
+  private List<Link> endDial(Contact dialled) {
+    Set<Contact> all = sharedDials.containsEntry(dialled.address(), dialled) ? sharedDials.removeAll(dialled.address()) : Set.of(dialled);
+    return all.stream().map(this::link).toList();
   }
 
   private void dialFailed(Contact to, Throwable failure) {
     Address address = to.address();
     boolean refused = failure instanceof Sockets.RefusedException;
-    link(to).dialFailed(refused);
+    endDial(to).forEach(link -> link.dialFailed(refused));
     if (refused) {
       requireNonNull(listener).refused(address);
     } else if (failure instanceof UnknownHostException) {
@@ -364,7 +388,6 @@ public final class TlsNetwork implements Network, AutoCloseable {
     if (cause instanceof RefusedWorkerException) {
       log.sayRarely("worker", turnedAway + cause.getMessage());
     } else if (Sockets.isWrongKey(failure) && incarnation.joinedByToken()) {
-      // This is also how a worker learns at once that it is revoked.
       tls.doubtOwnCertificate();
       log.sayRarely(
           "key",
@@ -417,7 +440,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
         link(dialled).dropUnsent();
       }
       if (dialled != null) {
-        link(dialled).dialAnswered();
+        endDial(dialled).forEach(Link::dialAnswered);
       }
     }
 
@@ -454,7 +477,9 @@ public final class TlsNetwork implements Network, AutoCloseable {
       if (link != null && link.uses(connection)) {
         link.broke();
       } else if (link == null && dialled != null) {
-        link(dialled).dialFailed(false);
+        // A peer hangs up without a word on a certificate that has expired or was revoked.
+        tls.doubtOwnCertificate();
+        endDial(dialled).forEach(each -> each.dialFailed(false));
       }
     }
   }
