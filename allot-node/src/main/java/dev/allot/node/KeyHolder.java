@@ -68,6 +68,8 @@ final class KeyHolder implements Front {
           View view = node.peer().view();
           if (view != null) {
             authority.follow(view.poolConfig(), node.peer().dateMs());
+          } else {
+            authority.awaitView();
           }
         };
     loop.execute(() -> loop.closeEveryTurnWith(followView));

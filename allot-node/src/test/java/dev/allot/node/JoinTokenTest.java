@@ -199,6 +199,21 @@ class JoinTokenTest extends JoinedPool {
   }
 
   @Test
+  void anOutageRenewsNoCertificate() throws Exception {
+    running(submit(LONG));
+    X509Certificate first = kept().orElseThrow();
+
+    stable.forEach(Node::close);
+    eventually(() -> send(worker, "GET", "/readyz", "", "").statusCode() != 200);
+    Thread.sleep(3_000);
+    restartStablePeers();
+
+    running(submit(LONG));
+    assertThat(kept()).hasValue(first);
+    assertThat(logged).noneMatch(line -> line.contains("certificate"));
+  }
+
+  @Test
   void aCallLeavesAStablePeerThatTheViewNoLongerTrusts() throws Exception {
     var own = new WorkerAuthority(PoolKey.load(folder.resolve("key"))::identities, Sealer.NONE);
     own.signForItself();

@@ -55,6 +55,7 @@ public final class WorkerAuthority implements PeerTls.Keyring {
   /** Null until this peer has been a member. */
   private volatile @Nullable JoinTokens tokens;
 
+  private volatile boolean member;
   private volatile long dateAheadMs;
   private volatile boolean signsForItself;
   private final LoadingCache<Identity, Identity> selfMade =
@@ -88,6 +89,12 @@ public final class WorkerAuthority implements PeerTls.Keyring {
   public void follow(PoolConfig poolConfig, long dateMs) {
     dateAheadMs = dateMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     tokens = requireNonNullElse(tokens, JoinTokens.NONE).following(poolConfig);
+    member = true;
+  }
+
+  /** Call it on the loop while this peer has no view, and so keeps no link to a worker. */
+  public void awaitView() {
+    member = false;
   }
 
   private long dateMs() {
@@ -153,7 +160,7 @@ public final class WorkerAuthority implements PeerTls.Keyring {
 
   @Override
   public boolean checksWorkers() {
-    return tokens != null;
+    return member;
   }
 
   JoinTerms termsOf(Credential credential) throws RefusedWorkerException {

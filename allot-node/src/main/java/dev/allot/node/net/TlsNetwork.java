@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Throwables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.allot.codec.Codec;
 import dev.allot.codec.WellFormed;
 import dev.allot.env.Address;
@@ -31,8 +33,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.LinkedHashMultimap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -287,7 +287,10 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   /** The links that a dial was for, now that it has ended. */
   private List<Link> endDial(Contact dialled) {
-    Set<Contact> all = sharedDials.containsEntry(dialled.address(), dialled) ? sharedDials.removeAll(dialled.address()) : Set.of(dialled);
+    Set<Contact> all =
+        sharedDials.containsEntry(dialled.address(), dialled)
+            ? sharedDials.removeAll(dialled.address())
+            : Set.of(dialled);
     return all.stream().map(this::link).toList();
   }
 

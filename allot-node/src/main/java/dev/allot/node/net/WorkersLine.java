@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shakes hands with workers one at a time, so that a stable peer's handshake never waits behind a
  * fleet's. They also wait while this peer cannot check their certificates, as each that it refused
- * would dial again, and keep the stable peers from finding each other. Only for the handshake thread.
+ * would dial again, and keep the stable peers from finding each other. Only for the handshake
+ * thread.
  */
 final class WorkersLine {
   private static final long GAP_MS = 1;
@@ -79,7 +80,8 @@ final class WorkersLine {
       if (open) {
         end(turns.getFirst());
       }
-      var _ = thread.schedule(this::serveNext, open ? GAP_MS : LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
+      var _ =
+          thread.schedule(this::serveNext, open ? GAP_MS : LOOK_AGAIN_MS, TimeUnit.MILLISECONDS);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.allot.node.net;
 
 import com.google.common.base.Splitter;
+import dev.allot.api.Lanes;
 import dev.allot.codec.Codec;
 import dev.allot.env.Address;
 import dev.allot.env.Contact;
@@ -14,14 +15,18 @@ import dev.allot.node.TestLoop;
 import dev.allot.node.desk.WorkerAuthority;
 import dev.allot.node.tls.Identity;
 import dev.allot.node.tls.PeerTls;
+import dev.allot.view.PoolConfig;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A network with nothing above it but queues. */
 final class TestPeer implements Network.Listener, AutoCloseable {
@@ -67,8 +72,19 @@ final class TestPeer implements Network.Listener, AutoCloseable {
     test.run(() -> network.start(this));
   }
 
+  @Override
+  public @Nullable Credential credential() {
+    return keyring.signsForItself() ? Credential.OF_POOL_KEY : null;
+  }
+
   private static PeerId newId() {
     return new PeerId(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
+  }
+
+  /** From now on it can check workers' certificates. */
+  void joinPool() {
+    var lanes = new Lanes(Map.of("a", Lanes.Node.of(1)));
+    keyring.follow(PoolConfig.founding(lanes, "", 1, 1, 7, new SplittableRandom(1)), 0);
   }
 
   Contact contact() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Envelope;
 import dev.allot.env.Loop;
+import dev.allot.env.PeerId;
 import dev.allot.node.TestLoop;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
@@ -38,6 +39,7 @@ class WorkersLinksTest {
 
   private TestPeer stable(LinkLimits limits) throws IOException {
     peers.add(new TestPeer(KEY, freeAddress(), limits));
+    peers.getLast().joinPool();
     return peers.getLast();
   }
 
@@ -377,6 +379,42 @@ class WorkersLinksTest {
             return worker.received.contains("after");
           });
     }
+  }
+
+  @Test
+  void aWorkerWaitsUntilThePeerIsAMemberWhileStablePeersPass() throws Exception {
+    TestPeer starting = new TestPeer(KEY, freeAddress(), PATIENT);
+    peers.add(starting);
+    TestPeer worker = stable(PATIENT);
+    worker.keyring.signForItself();
+    worker.send(starting.contact(), "from the worker");
+
+    for (int other = 0; other < 5; other++) {
+      stable(PATIENT).send(starting.contact(), "from a stable peer");
+      assertThat(starting.next()).isEqualTo("from a stable peer");
+    }
+    starting.joinPool();
+
+    assertThat(starting.next()).isEqualTo("from the worker");
+  }
+
+  @Test
+  void aWorkerDialsOnceForAPeersIdAndItsAddress() throws Exception {
+    TestPeer stable = stable(PATIENT);
+    TestPeer worker = stable(PATIENT);
+    worker.keyring.signForItself();
+    worker.test.run(
+        () -> {
+          for (PeerId to : List.of(stable.id, PeerId.ANY)) {
+            var text = new TestPeer.Text(List.of("hello"));
+            worker.network.send(stable.address, new Envelope(worker.id, to, text));
+          }
+        });
+
+    assertThat(List.of(stable.next(), stable.next())).containsOnly("hello");
+    // Its handshake would come after a second dial's.
+    workerOf(stable, PATIENT);
+    assertThat(stable.network.connectionCount()).isEqualTo(2);
   }
 
   @Test
