@@ -120,6 +120,7 @@ class ScarcityStoriesTest {
     Stage stage =
         new Stage(8, LANES, host -> host.machine().commands().removeCpuCgroup(), peers(3, 4));
     stage.submit(12, TaskRequest.command("eval", null, List.of("compute", "600")));
+    assertThat(stage.world.runUntil(() -> stage.runs(_ -> true).size() == 12, 3_000)).isTrue();
     stage.world.runForMs(1_000);
     assertThat(stage.call(PoolApi::status).troubles())
         .hasSize(3)
