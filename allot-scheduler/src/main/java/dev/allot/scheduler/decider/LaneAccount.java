@@ -76,6 +76,9 @@ final class LaneAccount {
   enum Memory {
     SHORT,
 
+    /** Its due is about to fall to its sure share, from which it could not repay a larger lead. */
+    IN_SURGE,
+
     /** One task too many may last long, and nothing may be able to slow it. */
     LONG_IF_AHEAD,
 
@@ -159,6 +162,7 @@ final class LaneAccount {
     double smallMs = unchecked ? SMALL_AHEAD_MS * usualDue / scale() : 0;
     double aheadMs =
         switch (memory) {
+          case IN_SURGE -> BOUND_MS * Math.min(1, sure / scale());
           case SHORT -> Math.max(fadedMs, smallMs);
           case LONG_IF_AHEAD, LONG -> ROUNDING_BOUND_MS;
           case OF_GANGS -> GANGS_AHEAD_MS;
