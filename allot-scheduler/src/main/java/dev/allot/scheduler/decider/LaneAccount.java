@@ -76,7 +76,9 @@ final class LaneAccount {
   enum Memory {
     SHORT,
 
-    /** Its due is about to fall to its sure share, from which it could not repay a larger lead. */
+    /**
+     * A surge holds it back. It would spend lag on tasks that outlast it, and its due will fall.
+     */
     IN_SURGE,
 
     /** One task too many may last long, and nothing may be able to slow it. */
@@ -168,9 +170,11 @@ final class LaneAccount {
           case OF_GANGS -> GANGS_AHEAD_MS;
         };
     double mostMs =
-        memory == Memory.LONG || memory == Memory.OF_GANGS
-            ? ROUNDING_BOUND_MS
-            : due < 1 ? Math.max(fadedMs, smallMs) : fadedMs;
+        switch (memory) {
+          case IN_SURGE -> 0;
+          case SHORT, LONG_IF_AHEAD -> due < 1 ? Math.max(fadedMs, smallMs) : fadedMs;
+          case LONG, OF_GANGS -> ROUNDING_BOUND_MS;
+        };
     lagMs = Math.clamp(nextMs, -aheadMs * scale(), mostMs * scale());
     wasBehindMs = behindMs();
     undelegatedMs = lagMs - inLedgersMs;
