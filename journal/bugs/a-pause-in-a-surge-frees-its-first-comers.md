@@ -1,11 +1,13 @@
-# A pause in a surge frees its first comers (parts-1 of 0.9.0)
+# A pause in a surge freed its first comers (parts-1 of 0.9.0)
 
-**Open.** A model tester of shares found it, on real peers.
+**Found by** a model tester of shares, on real peers.
 
-**How it shows.** Sixteen teams reach an idle pool with commands that sleep. If none comes for 2.5 s, the first two take the pool. One ended 12% over its share of 200 s, against 0.3% with no pause.
+**How it showed.** Sixteen teams reach an idle pool with commands that sleep. If none came for 2.5 s, the first two took the pool. One ended 12% over its share of 200 s, against 0.3% with no pause.
 
-**Cause.** `Rushes.mostSlots` lets go after 1.2 s with no new rush, and never holds those lanes again. Slowing takes nothing from a sleep.
+**Cause.** `Rushes.mostSlots` let go after 1.2 s with no new rush, and never held those lanes again. Slowing takes nothing from a sleep.
 
-**What was tried.** The tester let a surge outlast a pause of 5 s and double its limit each 8 s, and began a lone backlog at two sure shares. The script then held. But in the simulator a surge used 62% of the slots in its first 20 s, against 76%, and a lone burst no longer borrows at once. Those patches are not in the code.
+**Fix.** A surge outlasts a pause of 5 s, and its limit doubles more slowly. A lone backlog waits 1.2 s at two sure shares. [Surges](../surges.md#holding-the-first-comers-for-longer) has the forms that we tried, and the cost.
 
-**Test.** `SmallTeamsStoriesTest.soTheyDoIfTheOthersComeAfterAPause`.
+**Test.** `SmallTeamsStoriesTest.soTheyDoIfTheOthersComeAfterAPause` was an expected failure.
+
+**Two stories changed,** as they asserted what this gives up. `teamsThatCameTogetherSoonBorrowTheIdlePool` wanted two teams of thirty to fill the pool in 3 s. Its successor allows 6.1 s, and two more stories bound the wait of two teams of three, and of a lone team. `aLaneThatWaitsForWantOfCpuCgroupsIsToldSo` now waits for its borrower to fill the pool before it looks.
