@@ -60,6 +60,35 @@ These are single runs of order 1. They judge the teams that are due ten slots.
 - A team that is alone for over 1.2 s still borrows the whole pool.
 - **A run on 4,000 real workers [did not bear these figures out](where-the-time-goes.md#the-sixth-question).**
 
+## Holding the first comers for longer
+
+A model tester traced that run's miss to [a lane that raised its own limit](bugs/a-held-lane-raised-its-own-limit.md), and found that [a pause freed the first comers](bugs/a-pause-in-a-surge-frees-its-first-comers.md). It proposed that a surge outlast 5 s and double each 8 s, and that a lone backlog begin at two sure shares and double each 1.2 s.
+
+The figures are the worst of all sixty teams, over the ten minutes from the last arrival. The load is that of `SurgeFigures`, with 400 workers and no silent lane. Those marked * were projected from 22 s, which overstated by up to 2 points.
+
+| Each with those above | Orders | Worst team, % |
+| --- | --- | --- |
+| The proposal, as the tester ran it | 1, 2, 3 | 2.7, 4.6, 1.4* |
+| In a pause the limit doubles each 2.4 s | 1, 2, 3 | 2.9, 4.4, 1.4* |
+| Otherwise each 16 s | 1, 2, 3 | 1.6, 3.1, 2.5* |
+| A lone backlog is held for only 1.2 s, and a first comer keeps a lead of at most 8 s of its sure share | 2, 3, 4, 5 | 5.9, 4.2, 1.3, 3.1*, and 3.9, 3.7, 0.5, 1.6 in full |
+| **A lane at its limit saves up no lag** | 2, 3, 4, 5 | 1.2, 1.4, 1.7, 1.9* |
+
+- **Lag undid the limit.** Small teams fell behind while held, and on release spent that on tasks that still looked brief. One went from 1.1 to 2.6 shares in 2 s.
+- **The quick doubling in a pause spares pools of few lanes.** Two teams of three fill the pool in 3 s, where the proposal took 5.
+- **A lone lane that is sure of a quarter is not held.** With four teams half a second apart, the first took the whole pool and ended 0.5 to 1.8% over, in eight runs.
+- **A longer hold on a lone lane lost.** With 2.4 s, a lane that was sure of a 28th was 7% short in a window that began when it was alone. That is "Hold a surge's first comers through a pause, and a lone burst for a moment".
+- **Forgiving a first comer's whole lead lost.** On `soItIsAmongSixtyTeamsOnSlowDisks` with 2 to 9 shards, it was 2.9 to 12.2% short when it repaid all, up to 6.1% over when it repaid none, and at most 5.5% over now. Those windows are of two minutes.
+- **Brief tasks are not spared.** Every mix looks brief at first, and one of 90% brief tasks fills its slots with the other 10% within a second. Only the age of a lane's oldest run would tell, which its decider does not hear. That was reasoned, and not built.
+
+## What no scheduler can do
+
+A lane that holds k shares of commands with r seconds of sleep left gets k × r / 600 of its share of ten minutes, whatever is done short of a kill. For the brief's lengths r is 64 s at once, 114 s after 5 s alone, and 150 to 168 s later. We checked the tester's figures against the mean, 600 / ln 12,000 = 64, and the mean residual life, 150. So no scheduler keeps the first window within 5% for k over 9.9 at once, or over about 4 later. Every later window is right only for k under about 2.
+
+The argument assumes that the pool is not overfilled. Starting k times as many of everyone's commands would even the shares, but only if all of them sleep and memory allows.
+
+allot misses sooner than the bound, as it repays a lead of only 8 to 24 s. That stays a bug (`WaitingCommandsStoriesTest`).
+
 ## A returning zone
 
 Two changes were tried, and neither is adopted. Both are in "Try pacing admissions, and opening shards one at a time", with `ReturnFigures`.

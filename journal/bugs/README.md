@@ -28,7 +28,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | client-7 of 0.9.0, caller-16 | [A task follows at most 100 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
 | brink-5 | [`max_waiting` is not the limit.](max-waiting-is-not-the-limit.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
-| parts-1, Q51 | [The first teams keep an idle pool.](a-pause-in-a-surge-frees-its-first-comers.md) | `SmallTeamsStoriesTest`, `WaitingCommandsStoriesTest` |
+| Q51 | [A team that was alone keeps an idle pool.](../surges.md#what-no-scheduler-can-do) | `WaitingCommandsStoriesTest` |
 | page-1, page-4, page-6 | [Usage and attempts have false figures.](false-figures-of-usage-and-attempts.md) | `FalseFiguresStoriesTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |

@@ -10,7 +10,7 @@ Replay a seed with `./allot swarm --shares --seeds N`. The figures are from `061
 | K55 | A task within its sure share is slowed. [Two](slowed-within-its-sure-share.md) [causes](stranded-behind-gpu-tasks.md) are mended. | A task that was stranded while its lane was over its share. | `UnfairStoriesTest.aTaskRunsAtFullSpeedOnceItsLaneHasFallenFromOverItsShare` |
 | K56 | A task is paused for memory. [One cause](paused-for-a-peers-last-memory.md) is mended. | Seeds 40304, 40423 and 298: pauses of 60 to 97 s. | `aTaskThatGrowsIsPausedForAtMostAMinute` |
 | K57 | One start passes a trickle by, and holds a scarce peer. | Seed 87: 0.03 of 0.50 slots. Also 64, 19 and 6. | `aTrickleThatNeedsScarcePeersGetsItsShare` |
-| K58 | A lane that runs many long tasks slowly finishes few. | Seed 44: 39% short. Seed 608: 99%. | `aLaneOfLongTasksCompletesItsShare` |
+| K58 | A lane that runs many long tasks slowly finishes few. | Seed 810152: 65% short. Seeds 44 and 608 now pass. | `aLaneOfLongTasksCompletesItsShare` |
 | K59 | Offers chase lanes that have gone to sleep. | Two lanes that come and go, with gossip 2 s late: 16% off. | `lanesThatComeAndGoGetTheirSharesThoughGossipIsLate` |
 | K60 | Tiny lanes take up what the heavy one is short of. | `many-light-lanes.json`: 9% off. | `lanesThatAreDueAFiftiethOfASlotGetIt` |
 | K61, K69 | Lanes wait behind another's starts at owners that are short of CPU. | Lanes that ask for 24 slots of a mostly idle pool get 11 to 17. | `BusyOwnersTest.theOthersGetTheSlotsThatTheyAskForInAPoolThatIsMostlyIdle` |

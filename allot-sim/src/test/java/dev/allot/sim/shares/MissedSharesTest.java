@@ -47,7 +47,7 @@ class MissedSharesTest {
   @Test
   @ExpectedToFail("K58: a lane that runs many long tasks slowly finishes few of them")
   void aLaneOfLongTasksCompletesItsShare() {
-    assertNever("crediting tasks as they finish", ShareTrial::report, 44, 608);
+    assertNever("crediting tasks as they finish", ShareTrial::report, 810152, 44, 608);
   }
 
   @Test
