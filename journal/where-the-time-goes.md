@@ -162,3 +162,7 @@ The simulator had predicted 1.2 times the slots and two shares for a first comer
 How much of the wait belongs to the stable peers, and how much to workers that had a 64th of a machine? And what does each change to the stable peers gain by itself? On one machine, nine stable peers and their clients take each other's cores, and a hop costs nothing.
 
 The smallest cluster has nine stable peers of four cores in three zones, six such machines with 665 hollow workers each, three with one real worker each, and one for the clients. A hollow worker, from `allot bench-workers`, has the real protocol, links and certificate, and acts out its commands. Each build runs a short day of `blackbox/starts`.
+
+## The eighth question
+
+What breaks at 10,000 workers, 1,000 busy lanes and 5,600 starts a second, when a stable peer fails at the peak? Is every answer right, and do the shares hold? The fourth run lost its ledgers and had no fault. The smallest cluster has 15 stable peers, 24 machines with 417 hollow workers each, as 666 filled a machine of four cores, and one for the clients.
