@@ -2214,7 +2214,7 @@ components:
         disk: {type: string}
         host: {type: string}
         address: {type: string}
-        stage: {type: string, enum: [queued, finishing, ready, granted, away, failing, silent]}
+        stage: {type: string, enum: [queued, finishing, ready, granted, away, trial, failing, silent], description: "A peer is on trial if it was silent or unfit just after it came back, and failing if that has gone on for minutes."}
         restart: {type: boolean, description: Its service manager is to start it again.}
         since_ms: {type: integer, format: int64, description: When it reached that stage.}
         overdue: {type: boolean, description: "It is away, and should have been back."}

@@ -80,6 +80,8 @@ test("a phone shows that a job was cancelled, and in which lane", async (t) => {
   await follow(page, "Jobs");
   await see(row(page, "dropped"), "cancelled");
   await see(row(page, "dropped"), "held/child");
+  const box = await row(page, "dropped").boundingBox();
+  assert.ok(box && box.x + box.width <= NARROW.width, "the counts are in view too");
 });
 
 test("lanes that wait rank above an idle one, and one that has started nothing waits longest", async (t) => {

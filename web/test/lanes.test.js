@@ -38,6 +38,8 @@ test("a wrong token shows nothing, and signing out forgets a good one", async (t
   await inspect(page, "sign-in");
   await signIn(page, "“quoted”");
   await see(page, "only ASCII");
+  await signIn(page, " ");
+  await see(page, "Paste a token first");
   await signIn(page, ` ${pool.token} `);
   await see(page, "Nothing has run in this period");
   await page.reload();

@@ -72,7 +72,19 @@ test("a job is held, released and, once that is confirmed, cancelled", async (t)
   await follow(page, job);
   await pressAnd(page, "Cancel job", "accept");
   await see(page, "3 cancelled");
+  await page.locator("[role=status]:focus").waitFor();
   assert.equal(await page.locator("main b").count(), 0);
+});
+
+test("a task that waits again says how its last attempt ended", async (t) => {
+  const id = await pool.submit({ ...shell("sleep 600"), job: "again" });
+  t.after(() => pool.call("POST", "/v1/jobs/cancel", { lane: "batch", job: "again" }));
+  const page = await visit(t);
+  await find(page, "again");
+  await see(page, "1 running");
+  await pool.call("POST", "/v1/jobs/change", { lane: "batch", job: "again", held: true });
+  await pool.call("POST", `/v1/tasks/${id}/requeue`, {});
+  await see(row(page, "held"), /requeued/);
 });
 
 test("a rerun mends a job and brings along its follower", async (t) => {
@@ -299,7 +311,7 @@ test("a fleet in the middle of an upgrade shows its workers, stops and risks", a
       ...LARGE_POOL.status,
       unavailable: [peers[2]],
       upgrade: "run `allot upgrade finish`",
-      risks: ["the loss of zone <b>0</b> would stop the pool"],
+      risks: ["The loss of zone <b>0</b> would stop the pool.", "vm is away."],
     },
     stops: {
       stops: [{ ...peers[2], stage: "ready", restart: true, since_ms: Date.now() }],
@@ -312,6 +324,7 @@ test("a fleet in the middle of an upgrade shows its workers, stops and risks", a
   await see(page, "Squares: 5 stable peers. Circles: 3,995 worker-only peers");
   await see(page, "Run allot upgrade finish.");
   await see(page, "The loss of zone <b>0</b> would stop the pool.");
+  await see(page, /^vm is away/);
   await see(page, "Stopping: node-2");
   await see(row(page, "restart"), "waits for leave to stop");
   await see(page, /^node-3 is not back/);

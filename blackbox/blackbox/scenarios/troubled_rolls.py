@@ -102,7 +102,7 @@ def roll_of_a_crashing_build(stage: Stage) -> None:
     hosts = [peer.host for peer in broken]
     stage.require("restarts", 0 < len(broken) <= 2, f"the build reaches two at most: {hosts}")
     said = pool.allot("stops")
-    named = all(host in said.stdout and "failing" in said.stdout for host in hosts)
+    named = all(host in said.stdout and "trial" in said.stdout for host in hosts)
     stage.require("restarts", named, f"`allot stops` names them: {said.stdout}")
     _require_over(stage, 2 * TURN_S)
 

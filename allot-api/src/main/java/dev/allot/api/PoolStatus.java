@@ -170,12 +170,9 @@ public record PoolStatus(
           && running + waiting + suspended == 0;
     }
 
-    /** Whether it has work that does not run, and is a slot or more short of its due. */
+    /** Whether tasks wait while it is a slot or more short. A suspension has other causes. */
     public boolean waitsForItsShare() {
-      return waiting != null
-          && suspended != null
-          && waiting + suspended > 0
-          && slotsOverDue() <= -1;
+      return waiting != null && waiting > 0 && slotsOverDue() <= -1;
     }
 
     private double slotsOverDue() {

@@ -51,9 +51,7 @@ public record StopList(View view, long wallMs) {
                 peer ->
                     describe(
                         peer,
-                        silent.contains(peer.id())
-                            ? "silent"
-                            : peer.plannedStop().stage().name().toLowerCase(Locale.ROOT),
+                        silent.contains(peer.id()) ? "silent" : stageOf(peer),
                         peer.plannedStop().sinceMs(),
                         keepsFailing(peer)));
     Stream<Stops.Stop> absent =
@@ -73,6 +71,13 @@ public record StopList(View view, long wallMs) {
                 == longAt(Stage.READY, LONG_HELD_MS).size();
     return new Stops(
         view.epoch(), poolState(), Stream.concat(present, absent).toList(), heldBy(), stuck);
+  }
+
+  /** One slow answer after a restart holds the roll too, and is no sign of a failing peer. */
+  private String stageOf(Member peer) {
+    return peer.plannedStop().failing() && !keepsFailing(peer)
+        ? "trial"
+        : peer.plannedStop().stage().name().toLowerCase(Locale.ROOT);
   }
 
   boolean poolIsStopping() {

@@ -41,7 +41,7 @@ export class Actions {
         this.#offered.set(key, { subject, action });
         return html("button", { "data-key": key, disabled: busy }, action.title);
       });
-    const outcome = html("span", { role: "status", class: failed && "bad" }, words);
+    const outcome = html("span", { role: "status", tabindex: -1, class: failed && "bad" }, words);
     return (buttons.length > 0 || !!words) && html("div", { class: "actions" }, buttons, outcome);
   }
 

@@ -127,10 +127,10 @@ const columns = (readAtMs) => [
       failed + lost > 0 ? link({ job, lane, state: "failed" }, amount(failed + lost)) : 0,
   },
   { title: "Running", class: "number extra", cell: (job) => amount(job.running) },
-  { title: "Finish", class: "number", cell: (job) => finish(job, readAtMs) ?? "unknown" },
+  { title: "Finish", class: "number extra", cell: (job) => finish(job, readAtMs) ?? "unknown" },
   {
     title: "Submitted",
-    class: "number",
+    class: "number extra",
     cell: ({ accepted_at_ms: atMs }) => (atMs ? moment(atMs) : "unknown"),
   },
 ];

@@ -88,7 +88,7 @@ function render(sources) {
       "main",
       {},
       problems(sources, pool?.status),
-      overview && [notices(pool.status), summary(pool)],
+      overview && [notices(pool), summary(pool)],
       view && html("div", { id: `view-${moves}`, class: "view" }, view),
     ),
   ];
@@ -137,7 +137,9 @@ function signOut(problem) {
 
 /** @param {string} token */
 function signInWith(token) {
-  if (token.length > MAX_TOKEN_CHARS) {
+  if (!token) {
+    signOut("paste a token first");
+  } else if (token.length > MAX_TOKEN_CHARS) {
     signOut("that is too long for a token");
   } else if (/^[!-~]+$/.test(token)) {
     session.begin(token);
@@ -182,9 +184,14 @@ document.addEventListener("click", ({ target, detail: clicks }) => {
     take(button);
   } else if (button && clicks < 2) {
     // The second click of a pair on "Hold" would land on "Release".
+    const outcome = button.parentElement?.querySelector("[role=status]");
     actions.press(button)?.then(() => {
       sources?.readAgain();
       changed();
+      // The button was disabled meanwhile, and may be gone.
+      if (document.activeElement === document.body && outcome instanceof HTMLElement) {
+        outcome.focus({ preventScroll: true });
+      }
     });
     draw();
   }

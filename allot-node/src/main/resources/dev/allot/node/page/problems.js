@@ -90,13 +90,17 @@ export function problems(sources, status) {
   );
 }
 
-/** @param {Status} status */
-export function notices({ upgrade, risks = [] }) {
-  const lines = [...(upgrade ? [upgrade] : []), ...risks];
+/**
+ * Risks are whole sentences, and may begin with a host's name. A team can act on none of them.
+ *
+ * @param {{status: Status, tree: {value?: {partial?: boolean}}}} pool
+ */
+export function notices({ status: { upgrade, risks = [] }, tree }) {
+  const lines = [...(upgrade ? [sentence(upgrade)] : []), ...(tree.value?.partial ? [] : risks)];
   return html(
     "ul",
     { id: "notices" },
-    lines.map((line) => html("li", {}, withCode(sentence(line)))),
+    lines.map((line) => html("li", {}, withCode(line))),
   );
 }
 

@@ -57,9 +57,11 @@ export function taskBadge({ state, suspended, speed = 1, cause, result }) {
 }
 
 /** @param {Task} task */
-function detail({ state, cause, suspended, speed = 1, attempts, result }) {
+function detail(task) {
+  const { state, cause, suspended, speed = 1, attempts, result } = task;
   const reason = result?.reason ?? result?.stderr?.trimEnd().split("\n").at(-1);
   return [
+    state === "waiting" && task.earlier_attempts?.at(-1)?.reason,
     cause && (CAUSES[cause] ?? cause.replaceAll("_", " ")),
     !suspended && speed < 1 && `at ${percent(speed, 1)} speed`,
     !!result?.exit_code && `exit code ${result.exit_code}`,
@@ -77,9 +79,13 @@ function detail({ state, cause, suspended, speed = 1, attempts, result }) {
  * @param {Task} task
  * @param {number} readAtMs
  */
-function time({ result, started_at_ms: startedAtMs, accepted_at_ms: acceptedAtMs }, readAtMs) {
+function time(task, readAtMs) {
+  const { result, earlier_attempts: earlier } = task;
   if (!result) {
-    return since(startedAtMs ?? acceptedAtMs, readAtMs);
+    return since(
+      task.started_at_ms ?? earlier?.at(-1)?.ended_at_ms ?? task.accepted_at_ms,
+      readAtMs,
+    );
   }
   return result.started_at_ms ? duration(result.finished_at_ms - result.started_at_ms) : "–";
 }

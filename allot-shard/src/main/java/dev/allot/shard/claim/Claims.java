@@ -700,12 +700,15 @@ public final class Claims {
       return;
     }
     boolean again = task != null && !task.spec().policy().runsAtMostOnce();
+    long lastHeardMs =
+        Math.max(
+            claim.grantedAtMs(), state.suspectedAtMs.getOrDefault(claim.worker(), loop.wallMs()));
     var lost =
         new Attempt(
             claim.attempts().size(),
             claim.host(),
             claim.grantedAtMs(),
-            claim.absence() == null ? loop.wallMs() : claim.absence().sinceMs(),
+            claim.absence() == null ? lastHeardMs : claim.absence().sinceMs(),
             null,
             router.view().stopped(requireNonNull(claim.worker()))
                 ? Retries.PEER_STOPPED

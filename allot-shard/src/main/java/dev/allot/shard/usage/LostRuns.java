@@ -73,7 +73,8 @@ public final class LostRuns {
     Map<Long, List<Run>> byHour = new TreeMap<>();
     for (Run run : room ? unstored : List.<Run>of()) {
       long fromMs = Math.max(run.startMs(), run.countedUntilMs() - UsageHistory.LEAST_KEEP_MS);
-      for (long hour = fromMs / HOUR_MS; hour <= run.countedUntilMs() / HOUR_MS; hour++) {
+      long toMs = Math.max(run.endMs(), run.countedUntilMs());
+      for (long hour = fromMs / HOUR_MS; hour <= toMs / HOUR_MS; hour++) {
         byHour.computeIfAbsent(hour, _ -> new ArrayList<>()).add(run);
       }
     }

@@ -140,6 +140,7 @@ public final class UsageHistory {
       lose(claim, endMs, usedMs, claim.slots() * absence.ranMs());
       return;
     }
+    long presumedMs = lanePart.meter().presumedMs(claim.number());
     long sampledMs =
         lanePart.meter().writeOff(claim.number(), Math.max(0, wallMs - lastSampleWallMs));
     // A new owner has only guessed what the run had used.
@@ -150,6 +151,14 @@ public final class UsageHistory {
     long doneMs = claim.allowanceMs() == 0 ? 0 : lanePart.meter().doneMs(claim.number());
     long workedMs = claim.slots() * Math.min(trustedMs, doneMs);
     lose(claim, changedAtWallMs, usedMs, workedMs);
+    // No sample has the rest, so it is only shown as lost.
+    long restMs = Math.min(presumedMs, workedMs) - Math.max(0, usedMs);
+    long fromMs = Math.max(lastSampleWallMs, claim.grantedAtMs());
+    if (restMs > 0 && fromMs < wallMs) {
+      long endMs = Math.clamp(fromMs + restMs / claim.slots(), fromMs + 1, wallMs);
+      lostRuns.add(
+          claim.number(), new LostRuns.Run(lanePart.serial, fromMs, endMs, fromMs, restMs, null));
+    }
   }
 
   private void lose(Claim claim, long endMs, long usedMs, long workedMs) {

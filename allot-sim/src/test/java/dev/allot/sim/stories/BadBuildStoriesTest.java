@@ -4,13 +4,16 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Reply;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.TaskRequest;
 import dev.allot.sim.pool.SimulatedHost;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,33 @@ class BadBuildStoriesTest {
         });
 
     assertThat(reached).hasSameElementsAs(workers);
+  }
+
+  @Test
+  void aWorkerThatIsSlowOnItsWayBackIsNotCalledFailing() {
+    Set<String> stages = new HashSet<>();
+    for (int second = 1; second < 120; second++) {
+      stage.world.afterMs(
+          1_000L * second,
+          () ->
+              stage
+                  .pool
+                  .host(0)
+                  .call(
+                      (api, reply) -> api.stops(reply),
+                      Reply.<Stops>of(
+                          all -> all.stops().forEach(each -> stages.add(each.stage())), _ -> {})));
+    }
+
+    roll(
+        host -> {
+          if (reached.size() == 1) {
+            stage.world.afterMs(3_000, host.machine()::pause);
+            stage.world.afterMs(11_000, host.machine()::resume);
+          }
+        });
+
+    assertThat(stages).contains("trial").doesNotContain("failing");
   }
 
   @Test

@@ -35,9 +35,6 @@ class FalseFiguresStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "page-4: lost work is counted only up to the last sample of usage",
-      withExceptions = AssertionError.class)
   void anEvictedTaskHasOneFigureOfLostWork() {
     Stage stage =
         new Stage(1, Map.of("a", lane(1), "b", lane(9)), peers(3, 0), peers(2, 4).asWorkerOnly());
@@ -55,9 +52,6 @@ class FalseFiguresStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "page-6: a lost attempt ends when its peer is removed",
-      withExceptions = AssertionError.class)
   void aLostAttemptLastsOnlyUntilItsPeerFellSilent() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 0), peers(2, 1).asWorkerOnly());
     String id = stage.submit(1, sleep("a", 600_000)).getFirst();

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -41,7 +40,6 @@ class FileStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the status does not know why a task is suspended")
   void itsLaneIsNotSaidToWaitForItsShare() {
     onEachHost(host -> host.storeHangs = true);
     stage.submit(2, collecting().build());

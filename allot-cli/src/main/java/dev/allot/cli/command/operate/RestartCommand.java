@@ -1,6 +1,5 @@
 package dev.allot.cli.command.operate;
 
-import com.google.common.collect.Maps;
 import dev.allot.api.Peers;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
@@ -10,7 +9,6 @@ import dev.allot.client.AllotClient;
 import dev.allot.client.PoolAdmin;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -50,7 +48,7 @@ public final class RestartCommand extends PlannedStopCommand {
           "the restarts are held up, with %s. They go on by themselves once that is mended; see `allot stops`"
               .formatted(StopsCommand.summary(last.named())));
     }
-    Map<String, Peers.Peer> members = Maps.uniqueIndex(client.peers().peers(), Peers.Peer::disk);
+    var successors = StopVerdict.successors(client.peers().peers());
     List<StopVerdict> verdicts =
         asked.stream()
             .map(
@@ -58,7 +56,7 @@ public final class RestartCommand extends PlannedStopCommand {
                     StopVerdict.ofRestart(
                         peer,
                         last.lastSeen().get(peer.disk()),
-                        members.get(peer.disk()),
+                        successors.apply(peer),
                         drainsExcused))
             .toList();
     int exitCode = report(verdicts);

@@ -1,16 +1,35 @@
 package dev.allot.cli.command.operate;
 
+import com.google.common.collect.Maps;
 import dev.allot.api.Peers;
 import dev.allot.api.Stops;
 import dev.allot.cli.output.PeerText;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a peer was seen to do as it was asked. That it is missing proves nothing. */
 record StopVerdict(boolean failed, String remark) {
   static final StopVerdict DONE = new StopVerdict(false, "");
 
-  private static final Set<String> STAGES_OF_AN_EXIT = Set.of("granted", "away", "failing");
+  private static final Set<String> STAGES_OF_AN_EXIT =
+      Set.of("granted", "away", "trial", "failing");
+
+  /** A worker that comes back with another token has a new disk, at its old address. */
+  static Function<Peers.Peer, Peers.@Nullable Peer> successors(List<Peers.Peer> members) {
+    Map<String, Peers.Peer> byDisk = Maps.uniqueIndex(members, Peers.Peer::disk);
+    Map<List<String>, Peers.Peer> byPlace = new HashMap<>();
+    members.stream()
+        .filter(Peers.Peer::workerOnly)
+        .forEach(worker -> byPlace.put(List.of(worker.host(), worker.address()), worker));
+    return asked ->
+        byDisk.getOrDefault(
+            asked.disk(),
+            asked.workerOnly() ? byPlace.get(List.of(asked.host(), asked.address())) : null);
+  }
 
   static StopVerdict ofRestart(
       Peers.Peer asked,

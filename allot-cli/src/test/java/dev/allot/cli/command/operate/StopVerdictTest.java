@@ -7,6 +7,7 @@ import dev.allot.api.Stops;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,32 @@ class StopVerdictTest {
   @CsvSource({"granted, true", "away, true", "silent, false"})
   void aStopOfThePoolNamesAPeerThatItMissed(String stage, boolean succeeds) {
     assertThat(StopVerdict.ofPoolStop(ASKED, at(stage), true).failed()).isEqualTo(!succeeds);
+  }
+
+  @Test
+  void aWorkerThatIsBackWithAnotherTokenWasRestarted() {
+    Peers.Peer now =
+        new Peers.Peer(
+            "new",
+            "host:1",
+            1,
+            "up",
+            List.of(),
+            "",
+            "host",
+            "",
+            Map.of(),
+            false,
+            null,
+            "other disk",
+            true,
+            null,
+            null,
+            "second");
+
+    Peers.Peer found = StopVerdict.successors(List.of(now)).apply(ASKED);
+
+    assertThat(StopVerdict.ofRestart(ASKED, at("away"), found, false).failed()).isFalse();
   }
 
   private static Stops.Stop at(String stage) {
