@@ -77,13 +77,13 @@ test("a job is held, released and, once that is confirmed, cancelled", async (t)
 });
 
 test("a task that waits again says how its last attempt ended", async (t) => {
-  const id = await pool.submit({ ...shell("sleep 600"), job: "again" });
+  const id = await pool.submit({ ...shell("sleep 600"), job: "again", requeueable: true });
   t.after(() => pool.call("POST", "/v1/jobs/cancel", { lane: "batch", job: "again" }));
   const page = await visit(t);
   await find(page, "again");
   await see(page, "1 running");
   await pool.call("POST", "/v1/jobs/change", { lane: "batch", job: "again", held: true });
-  await pool.call("POST", `/v1/tasks/${id}/requeue`, {});
+  await pool.call("POST", `/v1/tasks/${id}/requeue`, { attempt: 1 });
   await see(row(page, "held"), /requeued/);
 });
 
