@@ -1531,7 +1531,7 @@ components:
         slots: {type: integer, default: 1}
         machines: {type: integer, default: 1, maximum: 64, description: "It runs on so many machines at once. Slots, memory and devices are for each."}
         needs: {type: array, items: {type: string}, description: Labels that its peer must have.}
-        hosts: {type: array, items: {type: string}, description: "It runs only on a machine with one of these names, of which there are at most 256."}
+        hosts: {type: array, items: {type: string}, description: "It runs only on a machine with one of these names, of which there are at most 256. A name may lack its domain, unless it then fits two machines."}
         exclude_hosts: {type: array, items: {type: string}, description: It runs on no machine with one of these names.}
         survive_oom: {type: boolean, default: false, description: "At its memory limit, only the process that the kernel picks is killed. The task still fails."}
         notify_to: {type: string, description: "Who is told of its job, by the operator's program. The job's first task that has this decides."}

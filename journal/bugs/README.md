@@ -13,14 +13,11 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Q1 | [Output is lost with a disk.](../limits-that-were-bugs.md) | `test_stored_output.py` |
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
 | heavy-2, in part | [A limited job leaves slots idle.](a-limited-job-left-slots-idle.md) | `UnkeptJobRulesStoriesTest` |
-| carry-14 | [A host without its domain is not found.](a-short-host-name-waits-for-ever.md) | `test_open_bugs.py` |
 | warden-6 and vault-4, in part | [A killed peer's sweep blocks files](restart-in-a-sweep-blocked-files.md), and [one object can shut the store](one-unreadable-output-shut-the-store.md). | `SweepFaultsTest` |
-| carry-11 | [Some writes to a memmap still vanish.](writes-to-a-memmap-vanished.md) | `test_surroundings.py` |
 | phase-5 | [Steps inside steps hang a large farm.](steps-inside-steps-hang-a-large-farm.md) | `StepFarmTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../limits-that-were-bugs.md) | `MachineEndTest`, `test_open_bugs.py` |
-| client-15 of 0.9.0 in part, carry-4 | [An executor's job succeeds after `sys.exit(1)`.](executor-ended-its-job-wrongly.md) | `test_executor_job.py` |
-| Q11, carry-10, and parts of day-3, caller-2, caller-12 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [its folder](calls-lost-their-working-folder.md), [a generator](generator-in-a-global-repeated-its-numbers.md), [a data file](package-travelled-with-part-of-its-data.md) or [a table](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
+| Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds in its folder](calls-lost-their-working-folder.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
 | client-2, client-9 and client-14 of 0.9.0, Q21 | [A limited job loses its order.](limited-jobs-lose-their-order.md) | `LostOrderStoriesTest`, `test_open_bugs.py` |
 | Q22, Q23, Q62 | [Job ids outgrow 32 bits, a late cancel ends newer work, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `LateJobChangeStoriesTest`, `KernelLimitsTest` |
 | caller-5 | [A rerun forgets `job set`.](rerun-forgets-job-set.md) | `UnkeptJobRulesStoriesTest` |
@@ -59,7 +56,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A parked task is passed in a capped lane, and cannot be requeued. A date that jumps back ends the wait. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
 | | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
 | | `scancel JOB.STEP` is refused. | `test_steps.py` |
-| | A lane that waits for the file store is said to wait for its share. | `FileStoriesTest` |
 
 ## Open, with no test
 
@@ -73,8 +69,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
 | | A notify program that ends by `kill 0` is run again, a hung health check outlives its peer, and a peer's next process does not know of [a task that cannot be killed](unkillable-process-lost-its-gpu.md). | None has been written. |
-| ranks-2, in part | [`mpirun -genvall` passes on the first machine's devices.](mpich-gave-all-ranks-the-first-machines-devices.md) | It needs workers with different devices in use, which the trials' pool lacks. |
-| day-2, in part | [A tensor in shared memory is copied.](writes-to-a-memmap-vanished.md) | It needs PyTorch, which CI lacks. |
 | caller-8 and carry-15 in part, carry-13 | [`scancel -t PENDING` can leave a job held, undo a hold, or cancel what has just started.](scancel-borrows-the-users-hold.md) | They are races between commands, and none has been arranged on a stand-in. |
 | Q17, Q25 | [A refused fork is missed, and pids repeat.](../limits-that-were-bugs.md) | They need another kernel, or very many processes. |
 | Q64 | [A harmless cache is refused.](../refusing-filled-caches.md) | That is on purpose, as guesses gave wrong values. |

@@ -32,6 +32,17 @@ class SilentDifferencesTest(alike.ScriptTestCase):
         script = "import csv; csv.field_size_limit(5); here = lambda: csv.field_size_limit()"
         self.assert_alike_or_refused(script)
 
+    @expectedFailure  # A library's own tables may differ to no effect, so none is compared.
+    def test_a_table_in_a_librarys_object_keeps_the_order_of_its_set(self) -> None:
+        script = """
+            here = own_module("model", '''
+                import graphlib
+                STEPS = graphlib.TopologicalSorter(dict.fromkeys({str(n) for n in range(50)}, ()))
+                def order(): return list(STEPS._node2info)
+            ''').order
+        """
+        self.assert_alike_or_refused(script)
+
     def test_a_generator_behind_a_computed_key_moves_on(self) -> None:
         script = """
             import random
