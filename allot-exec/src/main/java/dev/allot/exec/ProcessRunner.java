@@ -74,6 +74,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final Set<CommandRun> runs = ConcurrentHashMap.newKeySet();
   private final RightOfWay rightOfWay = new RightOfWay(runs, this::answer);
   private final MachineEnd machineEnd = new MachineEnd();
-  private final StuckRuns stuckRuns = new StuckRuns();
+  private final StuckRuns stuckRuns;
   private final AtomicLong vacatedMb = new AtomicLong();
   private final AtomicLong rehearsals = new AtomicLong();
   private final AtomicBoolean everUsed = new AtomicBoolean();
@@ -164,6 +165,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     this.config = config;
     this.loop = loop;
     this.hidden = hidden;
+    stuckRuns = new StuckRuns(config.folder().resolve("stuck"), log);
     earlierRuns = Suppliers.memoize(() -> new RunSearch(config.folder(), background, log));
     Integer givenMb = config.limits().memoryMb();
     long hostMb = Capacity.memoryMb(config.slots());
@@ -236,6 +238,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     CellMaker.Inherited left = search.inherited();
     if (left == null) {
       outputs.beginExpiry();
+      stuckRuns.inherit(Set.of());
       return List.of();
     }
     Launcher made = null;
@@ -250,6 +253,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       left.vigil().close();
     }
     found = search.moveTo(made == null ? null : made.cellMaker());
+    stuckRuns.inherit(
+        found.stream()
+            .map(run -> Path.of(run.parts().cell().folder()))
+            .collect(Collectors.toSet()));
     unnamed.set(1 + (int) found.stream().filter(run -> run.saved().outcome() == null).count());
     named();
     recovered.set(

@@ -11,6 +11,7 @@ import dev.allot.exec.linux.Syscall;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,10 @@ public final class CellGroups {
   /** By the freezer's account. */
   public List<Long> members() {
     return Janitor.members(requireNonNull(groups.freezer()).folder()).toList();
+  }
+
+  public List<Path> folders() {
+    return outer.folders();
   }
 
   public boolean exist() {

@@ -88,7 +88,7 @@ public record Janitor(Path cells, List<Path> groups) {
     killAll(() -> groups.stream().flatMap(Janitor::members).toList(), () -> removeGroups(groups));
   }
 
-  static Stream<Long> members(Path root) {
+  public static Stream<Long> members(Path root) {
     List<String> pids = new ArrayList<>();
     try (Stream<Path> files = Files.walk(root)) {
       for (Path list : files.filter(file -> file.endsWith("cgroup.procs")).toList()) {

@@ -622,6 +622,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     long beganAtMs = System.currentTimeMillis();
     try {
       launcher.scratch().add(scratch);
+      launcher.stuckRuns().begin(cell, launch);
       if (kind != null && found == null) {
         cell.admitServer(kind);
       }
@@ -767,6 +768,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
       note.close();
       launcher.scratch().remove(scratch);
       if (reusable) {
+        launcher.stuckRuns().end(cell, launch, 0);
         launcher.cells().giveBack(cell, tenant);
       } else {
         Cgroup sharing = cell.groups().spareIfSharing();
@@ -774,7 +776,7 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
         Supervision seen = supervision;
         launcher
             .stuckRuns()
-            .note(cell, launch, seen == null ? 0 : megabytes(seen.limits().peakBytes()));
+            .end(cell, launch, seen == null ? 0 : megabytes(seen.limits().peakBytes()));
         if (sharing != null) {
           launcher
               .cellMaker()
