@@ -13,6 +13,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardSaver {
   private static final int TRIES_PER_SHARD = 10;
+
+  private record TextPage(
+      String rows, @Nullable String next, @Nullable List<BackupObject> objects) {}
 
   private final Failover failover;
   private final String pool;
@@ -102,9 +106,11 @@ final class ShardSaver {
   }
 
   private BackupPage fetch(Call read) {
-    BackupPage page = failover.send(read.with("files", objects != null)).as(BackupPage.class);
-    requireSound(page.rows());
-    return page;
+    TextPage page = failover.send(read.with("files", objects != null)).as(TextPage.class);
+    // Jackson's own decoder took over half of a backup's CPU time.
+    byte[] rows = Base64.getDecoder().decode(page.rows());
+    requireSound(rows);
+    return new BackupPage(rows, page.next(), page.objects());
   }
 
   static void requireSound(byte[] part) {
