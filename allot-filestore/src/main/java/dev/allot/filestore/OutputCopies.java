@@ -67,7 +67,7 @@ final class OutputCopies {
     final CountDownLatch tried = new CountDownLatch(1);
 
     // Guarded by the copy itself, as the note's disk must not hold up the queue.
-    volatile @Nullable Try settled;
+    @Nullable Try settled;
     boolean noted;
 
     Copy(EndedStream stream) {
@@ -153,7 +153,7 @@ final class OutputCopies {
       if (working == 0 && owed == 0) {
         movedAtNanos = ticker.read();
       }
-      waits = true;
+      waits = writer.serves() && !behind;
       awaited.addAll(copies);
     }
     if (waits) {
@@ -174,8 +174,13 @@ final class OutputCopies {
   }
 
   private void await(Copy copy) {
-    while (copy.settled == null) {
-      Uninterruptibles.sleepUninterruptibly(copy.tried.getCount() == 0 ? LOOK_MS : 1, MILLISECONDS);
+    while (!Uninterruptibles.awaitUninterruptibly(copy.tried, LOOK_MS, MILLISECONDS)) {
+      synchronized (this) {
+        behind |= ticker.read() - copy.askedAtNanos >= PATIENCE_NANOS;
+        if (behind || !writer.serves()) {
+          return;
+        }
+      }
     }
   }
 
