@@ -470,8 +470,6 @@ public final class Spawn {
       refusal = gaveUp == null ? null : command.failure(reply, reply.of(gaveUp) > 0);
     } else if (signal == Linux.SIGKILL) {
       othersKilled++;
-    } else if (mainEnded && code == 0 && signal == 0) {
-      code = (int) (reply.at(status) >> 8) & 0xff;
     }
   }
 

@@ -29,7 +29,7 @@ public final class MachineEnd {
 
   /** Whether a command that exits with this must wait {@link #WARY_MS} for the witness. */
   static boolean hintsAtSignal(int code) {
-    return SIGNALLED_CODES.contains(code) || (code == 0 && Boolean.getBoolean("allot.wary"));
+    return SIGNALLED_CODES.contains(code);
   }
 
   /** The wait of any other command. */
