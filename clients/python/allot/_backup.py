@@ -3,9 +3,11 @@
 import base64
 import functools
 import io
+import itertools
 import json
 import os
 import re
+import shutil
 import tempfile
 import threading
 import time
@@ -19,7 +21,7 @@ from pathlib import Path
 from typing import IO
 
 from allot import _backup_files
-from allot._backup_files import digest_of, name_of
+from allot._backup_files import digest_of, in_parallel, name_of
 from allot._transport import Transport
 from allot.model import AllotError, Json
 
@@ -48,7 +50,7 @@ def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None
     elif path.exists() and not path.is_file():
         raise ValueError(f"{path} is not a plain file or a folder")
     with _draft(path) as file, closing(_Earlier(last)) as earlier:
-        manifest = _write(transport, file, folder, earlier, files, skip_lost)
+        manifest = _write(transport, file, path.parent, folder, earlier, files, skip_lost)
     _sync(path.parent)
     if gap := manifest.get("gap"):
         lack = (
@@ -148,10 +150,23 @@ class _Earlier:
 
 
 class _Archive:
-    def __init__(self, archive: zipfile.ZipFile) -> None:
+    def __init__(self, archive: zipfile.ZipFile, scratch: Path) -> None:
         self._archive = archive
+        self._scratch = scratch
         self._written: set[str] = set()
         self._lock = threading.Lock()
+
+    def add_shard(self, shard: int, pages: Iterator[bytes]) -> Json:
+        """Several are read side by side, so each goes to a file of its own first."""
+        entry, count = f"shard-{shard}", 0
+        with tempfile.TemporaryFile(dir=self._scratch) as copy:
+            for rows in pages:
+                copy.write(len(rows).to_bytes(_LENGTH_BYTES, "big") + rows)
+                count += 1
+            copy.seek(0)
+            with self._lock, self._archive.open(entry, "w", force_zip64=True) as out:
+                shutil.copyfileobj(copy, out)
+        return {"entry": entry, "pages": count}
 
     def get(self, digest: str) -> bytes | None:
         return None
@@ -172,6 +187,7 @@ class _Archive:
 def _write(
     transport: Transport,
     file: IO[bytes],
+    scratch: Path,
     folder: _Folder | None,
     earlier: _Earlier,
     files: bool,
@@ -191,12 +207,13 @@ def _write(
 
     with (
         zipfile.ZipFile(file, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive,
+        nullcontext(_Archive(archive, scratch)) as inside,
         _backup_files.lease(transport) if files and head.get("has_file_store") else nullcontext(),
-        closing(_backup_files.Saver(transport, folder or _Archive(archive), earlier)) as objects,
+        closing(_backup_files.Saver(transport, folder or inside, earlier)) as objects,
     ):
-        parts = [_save_shard(read, pool, n, archive) for n in range(1, head["shards"])]
+        parts = in_parallel(lambda n: _save_shard(read, pool, n, inside), range(1, head["shards"]))
         head = _head(transport, pool)
-        parts.insert(0, _save_shard(read, pool, 0, archive, nothing_moved))
+        parts.insert(0, _save_shard(read, pool, 0, inside, nothing_moved))
         # A backup is as old as its oldest part.
         manifest = {"head": head | {"taken_at_ms": begun_at_ms}, "shards": parts, "files": "none"}
         if files:
@@ -235,18 +252,16 @@ def _save_shard(
     read: Callable[[str], Json],
     pool: str,
     shard: int,
-    archive: zipfile.ZipFile,
+    archive: _Archive,
     fit_to_keep: Callable[[], bool] = lambda: True,
 ) -> Json:
+    """Asks `fit_to_keep` once the snapshot has been taken."""
     for attempt in range(1, _TRIES_PER_SHARD + 1):
-        entry, pages = f"shard-{shard}.{attempt}", 0
         try:
-            with archive.open(entry, "w", force_zip64=True) as out:
-                for rows in _pages(read, f"/v1/backup/{pool}/shards/{shard}"):
-                    out.write(len(rows).to_bytes(_LENGTH_BYTES, "big") + rows)
-                    pages += 1
+            pages = _pages(read, f"/v1/backup/{pool}/shards/{shard}")
+            first = next(pages)
             if fit_to_keep():
-                return {"entry": entry, "pages": pages}
+                return archive.add_shard(shard, itertools.chain([first], pages))
         except AllotError as error:
             if error.code != "cursor_expired" or attempt == _TRIES_PER_SHARD:
                 raise

@@ -137,8 +137,8 @@ class Saver:
             while rows := self._keys.execute(query, (turn, last, _KEYS_AT_ONCE)).fetchall():
                 last = rows[-1][0]
                 due = [_Due(key, need, turn) for key, need in rows]
-                rest = _in_parallel(self._copy_small, _batches(due, _KEYS_PER_CALL))
-                _in_parallel(self._copy_alone, itertools.chain.from_iterable(rest))
+                rest = in_parallel(self._copy_small, _batches(due, _KEYS_PER_CALL))
+                in_parallel(self._copy_alone, itertools.chain.from_iterable(rest))
 
     def lines(self) -> Iterator[str]:
         for key, digest in self._keys.execute("SELECT key, digest FROM saved ORDER BY key"):
@@ -317,8 +317,8 @@ def restore(
         # Or a sweep could delete the old pieces that were found there, before their set is back.
         with lease(transport):
             for part in _batches(objects, _KEYS_AT_ONCE):
-                lacking = _in_parallel(missing, _batches(part, _COMPARED_PER_CALL))
-                _in_parallel(put, itertools.chain.from_iterable(lacking))
+                lacking = in_parallel(missing, _batches(part, _COMPARED_PER_CALL))
+                in_parallel(put, itertools.chain.from_iterable(lacking))
         _send(transport, "POST", f"{_OBJECTS}/filled", json.dumps({"pool": pool}).encode())
     except AllotError as error:
         if error.code == "conflict":
@@ -342,7 +342,7 @@ def _batches(items: Iterable[_Item], size: int) -> Iterator[list[_Item]]:
     return iter(lambda: list(itertools.islice(rest, size)), [])
 
 
-def _in_parallel(action: Callable[[_Item], _Answer], items: Iterable[_Item]) -> list[_Answer]:
+def in_parallel(action: Callable[[_Item], _Answer], items: Iterable[_Item]) -> list[_Answer]:
     threads = ThreadPoolExecutor(_AT_ONCE)
     try:
         return list(threads.map(action, items))

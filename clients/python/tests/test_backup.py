@@ -94,6 +94,26 @@ class DisturbedBackupTest(PoolTestCase):
         with self.assertRaisesRegex(AllotError, "damaged"):
             self.back_up(lambda _, page: page.update(rows=page["rows"].swapcase()))
 
+    def test_views_that_change_while_shard_0_is_read_do_not_make_it_begin_again(self) -> None:
+        for first in range(0, 3_000, 500):
+            self.client.submit(
+                [
+                    TaskRequest("a", ["echo", f"{n}".ljust(2_000)], job=f"j{first}", hold=True)
+                    for n in range(first, first + 500)
+                ]
+            )
+        call, later_pages = Transport.call, [0]
+
+        def churning(transport: Transport, method: str, target: str, **options: Any) -> Json:
+            answer = call(transport, method, target, **options)
+            later_pages[0] += "/shards/0?after" in target
+            return answer | {"audit_mark": later_pages[0]} if target == "/v1/backup" else answer
+
+        with mock.patch.object(Transport, "call", churning):
+            self.client.backup(self.folder / "backup")
+
+        self.assertGreater(later_pages[0], 0)
+
     def test_audit_entries_that_move_meanwhile_are_saved(self) -> None:
         names = [f"late-{n:02}" for n in range(17)]
         unmade = list(names)

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +33,20 @@ class BackupCommandsTest {
 
     assertThat(shell.fails("backup", folder.resolve("pool.backup").toString()))
         .contains("lacks 1 of its objects", "/output/0-1-1.");
+  }
+
+  @Test
+  void viewsThatChangeWhileShard0IsReadDoNotMakeItBeginAgain() {
+    var pages = new AtomicInteger();
+    peer.answer(
+        "/v1/backup/p/shards/0",
+        _ -> new BackupPage(SOUND, pages.getAndIncrement() % 2 == 0 ? "more" : null));
+    peer.auditMark = () -> "epoch " + pages.get() / 2;
+    var shell = new Shell(folder).with("ALLOT_URL", peer.url()).with("ALLOT_TOKEN", "token");
+
+    var _ = shell.ok("backup", folder.resolve("pool.backup").toString());
+
+    assertThat(pages).hasValue(2);
   }
 
   @Test

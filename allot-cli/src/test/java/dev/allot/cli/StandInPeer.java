@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** A pool of one shard, whose other answers a test gives. */
@@ -24,6 +25,7 @@ final class StandInPeer implements AutoCloseable {
   static final ApiError ABSENT = new ApiError(ApiError.Code.NOT_FOUND, "there is none");
 
   private final HttpServer server;
+  volatile Supplier<String> auditMark = () -> "";
 
   StandInPeer() {
     try {
@@ -33,7 +35,7 @@ final class StandInPeer implements AutoCloseable {
     }
     answer("/", _ -> ABSENT);
     answer("/v1/revision", _ -> Map.of());
-    answer("/v1/backup", _ -> new BackupHead("p", 1, 1, SOUND, null, null, null));
+    answer("/v1/backup", _ -> new BackupHead("p", 1, 1, SOUND, auditMark.get(), null, null));
     server.start();
   }
 

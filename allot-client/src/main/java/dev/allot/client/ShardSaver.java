@@ -61,13 +61,17 @@ final class ShardSaver {
     return new ArrayList<>(parts.values());
   }
 
-  /** It begins again if the snapshot is lost, or is not fit to keep once it has been read. */
+  /**
+   * It begins again if the snapshot is lost, or is not fit to keep, which is asked once it has been
+   * taken.
+   */
   BackupFile.Part save(int shard, BooleanSupplier fit) throws IOException {
     Call read = Call.get("/v1/backup/" + pool + "/shards/" + shard);
     for (int attempt = 1; attempt <= TRIES_PER_SHARD; attempt++) {
       try (FileChannel copy = SyncedFiles.unnamedIn(scratch)) {
-        int pages = copyPages(read, Channels.newOutputStream(copy));
+        BackupPage first = fetch(read);
         if (fit.getAsBoolean()) {
+          int pages = copyPages(first, read, Channels.newOutputStream(copy));
           return new BackupFile.Part(keep("shard-" + shard, copy), pages);
         }
       } catch (ApiException e) {
@@ -87,10 +91,9 @@ final class ShardSaver {
     return entry;
   }
 
-  private int copyPages(Call read, OutputStream out) throws IOException {
-    String after = null;
+  private int copyPages(BackupPage first, Call read, OutputStream out) throws IOException {
+    BackupPage page = first;
     for (int pages = 1; ; pages++) {
-      BackupPage page = fetch(read.with("after", after));
       out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
       out.write(page.rows());
       if (objects != null && page.objects() != null) {
@@ -98,10 +101,10 @@ final class ShardSaver {
           objects.add(object);
         }
       }
-      after = page.next();
-      if (after == null) {
+      if (page.next() == null) {
         return pages;
       }
+      page = fetch(read.with("after", page.next()));
     }
   }
 
