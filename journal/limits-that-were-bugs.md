@@ -18,6 +18,6 @@
 | Q51: sleeping borrowers | One must kill, or lend at most about two shares. | `WaitingCommandsStoriesTest` |
 | Q62: waits for a CPU | They could be taken off the charge, as they are for a slowed task. | `KernelLimitsTest` has a late end. The simulator's ranks waste no time, so a story of their limit passed, and was dropped. |
 
-None of these mends was built. Q18 [is mended](bugs/stall-while-files-moved-was-charged.md).
+[Q4](bugs/a-crash-took-short-output.md) and [Q18](bugs/stall-while-files-moved-was-charged.md) have since been mended. Mends for Q1, Q12 and Q15 were [built and removed](trying-the-last-losses.md).
 
 **Two old tests stay deleted.** One demanded that a suspension cut no write short, which is a true limit. The other demanded no step after a refused fork, and rests on a race.

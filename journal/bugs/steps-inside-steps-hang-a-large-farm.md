@@ -1,11 +1,15 @@
-# Steps inside steps hang a large farm (phase-5)
+# Steps inside steps hung a large farm (phase-5)
 
-**Open.** A model tester of the workers' fixes found it. 0.9.0 has it too.
+**Found by.** A model tester of the workers' fixes. 0.9.0 has it too.
 
-**How it shows.** A job starts 1,100 steps in the background, and each calls `srun` itself. None gets done. With 1,000 they do.
+**How it showed.** A job started 1,100 steps in the background, and each called `srun` itself. None got done. With 1,000 they did.
 
-**Cause.** Waiting steps hold all of `JobSteps.MOST_CALLS`, so the running steps' own calls are never accepted.
+**Cause.** A job could have 1,024 calls open. Waiting steps held them all, so the running steps' own calls were never accepted.
 
-**What a mend needs.** All calls share one socket, so a nested one cannot pass the backlog without a change of the `srun` program. It was not tried.
+**Fix.** That one number bounded both threads and descriptors. Now at most 1,024 steps run, and twice as many with nested ones. A step that waits takes only a descriptor, and beyond its own 1,024 a job borrows from a quarter of the peer's limit on those. Under the shipped unit that is 131,072.
 
-**Test.** `StepFarmTest.aStepCanStartAnotherThoughOverAThousandWait`, which passes with 900 waiting steps.
+A second socket for nested calls was weighed. A restart would have had to make it again in a cell that has a task, where the peer changes no files.
+
+**Test.** `StepFarmTest.aStepCanStartAnotherThoughOverAThousandWait`, which was expected to fail.
+
+**What is left.** The hang returns once the jobs of one peer have borrowed all of that.

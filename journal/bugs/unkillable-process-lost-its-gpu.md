@@ -10,4 +10,6 @@
 
 **Test.** `FileStoriesTest.aGpuStaysTakenWhileAProcessCannotDieAndTheStatusSaysSo`. The runner's side was shown only by the tester's script, which needs FUSE.
 
-**Cost and limits.** The peer's next process does not know of such a cell.
+**After a restart.** The peer's next process knew nothing of such a cell, and the same script with a crash again had three of three later tasks find their GPU in use. A small file now names the cell's cgroups, and the next process keeps the devices taken while those have processes. A crash can itself leave a process that cannot die, so a task with devices gets that file before it starts. `StuckRunsTest` shows it, and the script holds with a crash before the cancel and after it.
+
+**Cost and limits.** A task with devices writes and deletes one file. A peer without cgroups still forgets at a restart.

@@ -52,9 +52,6 @@ import org.jspecify.annotations.Nullable;
 public final class JobSteps implements AutoCloseable {
   private static final String PROGRAM = "srun";
 
-  /** Each takes a descriptor, and a thread while it runs. Further ones wait to be accepted. */
-  private static final int MOST_CALLS = 1024;
-
   /** What a call and its plan take is not known until they are there. */
   private static final int MOST_CALLS_BEING_READ = 8;
 
@@ -68,7 +65,7 @@ public final class JobSteps implements AutoCloseable {
   private final Ticker clock;
   private final StepTurns turns;
   private final AtomicInteger numbers = new AtomicInteger();
-  private final Semaphore calls = new Semaphore(MOST_CALLS);
+  private final CallRoom calls = new CallRoom();
   private final Semaphore readers = new Semaphore(MOST_CALLS_BEING_READ);
   private final Set<Descriptor> sockets = new HashSet<>();
   private final TreeMap<Integer, Step> steps = new TreeMap<>();
@@ -196,7 +193,6 @@ public final class JobSteps implements AutoCloseable {
   private void accept(Descriptor socket) {
     try {
       while (true) {
-        calls.acquire();
         readers.acquire();
         // A call that is accepted is lost with this process.
         while (Descriptor.poll(TimeUnit.HOURS.toNanos(1), socket) == 0) {}
@@ -204,11 +200,13 @@ public final class JobSteps implements AutoCloseable {
           return;
         }
         kept.beginCall();
+        calls.take();
         try {
           Descriptor connection = socket.accept();
           threads.execute(() -> new Call(connection).begin());
         } catch (IOException e) {
           endCall();
+          calls.giveBack();
           throw e;
         }
       }
@@ -261,7 +259,7 @@ public final class JobSteps implements AutoCloseable {
             release(srun.connection());
           }
           endCall();
-          calls.release();
+          calls.giveBack();
         }
       }
     }
@@ -453,7 +451,6 @@ public final class JobSteps implements AutoCloseable {
         release(ofRelays);
       }
     }
-    calls.release();
   }
 
   private static @Nullable String failureOn(Descriptor connection) {

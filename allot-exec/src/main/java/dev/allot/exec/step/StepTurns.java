@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class StepTurns {
   private static final long LOOK_MS = 500;
 
+  /** Each has a thread. */
+  private static final int MOST_RUNNING = 1024;
+
   /** The peer holds each rank's arguments and variables, outside the job's limit on memory. */
   private static final long HELD_BYTES = 64 << 20;
 
@@ -53,6 +56,7 @@ final class StepTurns {
   private final Set<Waiter> line = new LinkedHashSet<>();
   private final Map<Integer, Use> uses = new HashMap<>();
   private long heldBytes;
+  private int running;
   private boolean watched;
 
   StepTurns(Executor threads) {
@@ -109,7 +113,9 @@ final class StepTurns {
   private @Nullable Turn turnFor(Demand demand) {
     StepPlan.Needs needs = demand.needs();
     // A step inside a step must not wait for its own parent.
-    if (heldBytes + demand.bytes() > (needs.nested() ? 2 : 1) * demand.mostBytes()) {
+    int scale = needs.nested() ? 2 : 1;
+    if (running >= scale * MOST_RUNNING
+        || heldBytes + demand.bytes() > scale * demand.mostBytes()) {
       return null;
     }
     if (needs.overlaps()) {
@@ -153,6 +159,7 @@ final class StepTurns {
 
   private void count(Turn turn, boolean busy) {
     StepPlan.Needs needs = turn.demand().needs();
+    running += busy ? 1 : -1;
     heldBytes += busy ? turn.demand().bytes() : -turn.demand().bytes();
     if (needs.overlaps()) {
       return;

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps for which there is no room yet wait for it. */
 class StepFarmTest extends RunnerCase {
@@ -50,9 +49,6 @@ class StepFarmTest extends RunnerCase {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail(
-      value = "phase-5: waiting steps hold every call that a job may have open",
-      withExceptions = AssertionError.class)
   void aStepCanStartAnotherThoughOverAThousandWait() throws IOException {
     Runner.Exit exit =
         run(
