@@ -95,13 +95,7 @@ class DisturbedBackupTest(PoolTestCase):
             self.back_up(lambda _, page: page.update(rows=page["rows"].swapcase()))
 
     def test_views_that_change_while_shard_0_is_read_do_not_make_it_begin_again(self) -> None:
-        for first in range(0, 3_000, 500):
-            self.client.submit(
-                [
-                    TaskRequest("a", ["echo", f"{n}".ljust(2_000)], job=f"j{first}", hold=True)
-                    for n in range(first, first + 500)
-                ]
-            )
+        # A shard that has any row ends with an empty page.
         call, later_pages = Transport.call, [0]
 
         def churning(transport: Transport, method: str, target: str, **options: Any) -> Json:
@@ -118,11 +112,11 @@ class DisturbedBackupTest(PoolTestCase):
         names = [f"late-{n:02}" for n in range(17)]
         unmade = list(names)
 
-        def after_shard_0(target: str, page: Json) -> None:
-            while "/shards/0" in target and "next" not in page and unmade:
+        def after_its_snapshot(target: str, _: Json) -> None:
+            while "/shards/0?files" in target and unmade:
                 self.client.create_token(unmade[-1], "a")
                 self.client.revoke_token(unmade.pop())
                 time.sleep(0 if unmade else 3)
 
-        saved = self.back_up(after_shard_0)
+        saved = self.back_up(after_its_snapshot)
         self.assertEqual([name for name in names if name.encode() not in saved], [])
