@@ -91,7 +91,8 @@ final class WorkerGate {
     }
     View view = views.get();
     if (view == null) {
-      return false;
+      // Nothing passes meanwhile. Hanging up on a whole zone would have both ends dial again.
+      return true;
     }
     tokens = tokens.following(view.poolConfig());
     Member member = view.member(id);
@@ -121,7 +122,9 @@ final class WorkerGate {
     if (holder.selfMade() && (self == null || message instanceof Knock)) {
       return message;
     }
-    requireNonNull(view);
+    if (view == null) {
+      return null;
+    }
     // These also come from one that is not a member yet, or is none any more.
     return switch (message) {
       case Knock knock -> knock(holder, from, knock, view);

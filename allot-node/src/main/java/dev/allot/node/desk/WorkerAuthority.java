@@ -92,7 +92,7 @@ public final class WorkerAuthority implements PeerTls.Keyring {
     member = true;
   }
 
-  /** Call it on the loop while this peer has no view, and so keeps no link to a worker. */
+  /** Call it on the loop while this peer has no view, and so hears no worker. */
   public void awaitView() {
     member = false;
   }
