@@ -7,6 +7,7 @@ import signal
 import socket
 from collections import Counter
 from contextlib import suppress
+from unittest import expectedFailure
 
 from slurm_pool import SlurmTestCase
 
@@ -157,6 +158,15 @@ class Machines(SlurmTestCase):
         self.until(lambda: not self.ok(f"squeue -h -j {job}"))
         self.assertEqual((self.work / "ends").read_text().splitlines()[-1], "ended 1")
         self.assertEqual(self.ok(f"sacct -nXP -j {job} -o state,nnodes"), "COMPLETED|4\n")
+
+    @expectedFailure  # A call that enters a task names none of its further machines.
+    def test_a_step_from_outside_can_look_at_each_machine(self) -> None:
+        (self.work / "job").write_text("#!/bin/bash\nsrun sh -c 'touch $TMPDIR/$SLURM_NODEID'; touch ready; sleep 60")
+        job = self.ok("sbatch --parsable -N2 job").strip()
+        self.addCleanup(self.ok, f"scancel {job}")
+        self.until((self.work / "ready").exists)
+        seen = self.bash(f"srun --jobid {job} --overlap -N2 sh -c 'ls $TMPDIR'").stdout
+        self.assertEqual(sorted(seen.split()), ["0", "1"])
 
     def test_the_first_machine_is_the_batch_host(self) -> None:
         job = self.ok("sbatch --parsable -N4 -J wide --wrap 'touch began; sleep 900'").strip()

@@ -479,3 +479,8 @@ class ChangedModulesTest(unittest.TestCase):
             verdict(run, m.Row(), initializer=int)
         """
         self.assert_verdicts("sent 2 m.RATE", script, m=module)
+
+    @unittest.expectedFailure  # Nothing tells a count that no value rests on from one that does.
+    def test_a_harmless_counter_refuses_nothing(self) -> None:
+        module = "CALLS = 0\ndef work():\n global CALLS; CALLS += 1"
+        self.assert_verdicts("sent", "import m; m.work(); verdict(m.work)", m=module)

@@ -53,6 +53,23 @@ class UsageTest {
   }
 
   @Test
+  void aPeerWhoseHealthCheckIsNotMountedYetMayBeStartedAgain() {
+    Shell shell = new Shell(home);
+    String key = home.resolve("key").toString();
+    shell.ok("keygen " + key);
+
+    Shell.Outcome end =
+        shell.run(
+            "peer --listen 127.0.0.1:1 --join 127.0.0.1:2 --health-check /no/check --key "
+                + key
+                + " --data "
+                + home.resolve("data"));
+
+    assertThat(end.err()).contains("/no/check is not the path of a program");
+    assertThat(end.exitCode()).isOne();
+  }
+
+  @Test
   void anEmptyTokenIsNotAMissingOne() {
     assertThat(new Shell(home).with("ALLOT_TOKEN", "").fails("status --url 127.0.0.1:1"))
         .contains("ALLOT_TOKEN is empty");

@@ -104,8 +104,8 @@ final class Explainer {
     if (Boolean.TRUE.equals(task.suspended())) {
       return say(
           Cause.SUSPENDED,
-          "It is suspended on %s, where it waits for memory, for word from the pool, or for its"
-              + " output to be stored. It will go on by itself.",
+          "It is suspended on %s, where it waits for memory, for word from the pool, for its"
+              + " output to be stored, or for its peer's health check. It will go on by itself.",
           peer);
     }
     Double speed = task.speed();

@@ -5,13 +5,16 @@ import static dev.allot.exec.TestRunner.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Runner;
+import dev.allot.exec.health.Check;
 import dev.allot.exec.health.HealthProgram;
 import dev.allot.exec.host.Folders;
+import dev.allot.log.Log;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +54,29 @@ class HealthTest extends RunnerCase {
 
     assertThat(check.run()).endsWith("it did not end within 1 s");
     await(() -> TestRunner.sleepers(seconds).isEmpty());
+  }
+
+  @Test
+  void aStoppingPeerWaitsForItsProbeToCleanUp() {
+    var began = new CompletableFuture<Void>();
+    var cleaned = new CompletableFuture<Void>();
+    Check.Probe hanging =
+        () -> {
+          try {
+            began.complete(null);
+            Thread.sleep(60_000);
+            return null;
+          } finally {
+            Thread.sleep(20);
+            cleaned.complete(null);
+          }
+        };
+
+    try (var _ = new Check(hanging, new Log(_ -> {}))) {
+      began.join();
+    }
+
+    assertThat(cleaned).isDone();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.allot.exec.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.log.Log;
 import java.time.Duration;
 import java.util.Objects;
@@ -71,8 +72,10 @@ public final class Check implements AutoCloseable {
     }
   }
 
+  /** It waits for the probe to kill its program, as the peer may exit next. */
   @Override
   public void close() {
     thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread, LEAST_PAUSE_MS, MILLISECONDS);
   }
 }

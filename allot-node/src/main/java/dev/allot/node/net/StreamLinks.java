@@ -23,6 +23,7 @@ import java.net.ProtocolException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -89,6 +90,9 @@ public final class StreamLinks {
             moved -> {
               if (moved.isSuccess() && channel.isActive()) {
                 (isDesk(channel) ? desk : isOfMember(channel) ? members : server).accept(channel);
+                if (isStream(channel)) {
+                  hangUpOnRetiredKey(channel);
+                }
                 early.forEach(last::fireChannelRead);
                 channel.pipeline().remove(last.handler());
               } else {
@@ -96,6 +100,15 @@ public final class StreamLinks {
                 hangUp(channel);
               }
             });
+  }
+
+  /** Whoever held that key must not keep a shell in a task. */
+  private void hangUpOnRetiredKey(Channel channel) {
+    if (tls.hasRetiredKey(channel)) {
+      hangUp(channel);
+    } else if (channel.isActive()) {
+      var _ = channel.eventLoop().schedule(() -> hangUpOnRetiredKey(channel), 1, TimeUnit.SECONDS);
+    }
   }
 
   /** Gives a secure connection, which reads nothing until it is asked to. */

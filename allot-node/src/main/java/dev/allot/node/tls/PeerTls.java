@@ -216,9 +216,13 @@ public final class PeerTls {
     if (worker != null && !keyring.hasExpired(worker.certificate)) {
       worker.validAtNanos = System.nanoTime();
     }
-    return !keyring.poolKeys().containsAll(channel.attr(ACCEPTED).get())
+    return hasRetiredKey(channel)
         || keyring.signsForItself() != channel.attr(SELF_MADE).get()
         || (worker != null && System.nanoTime() - worker.validAtNanos > EXPIRED_LINK_NANOS);
+  }
+
+  public boolean hasRetiredKey(Channel channel) {
+    return !keyring.poolKeys().containsAll(channel.attr(ACCEPTED).get());
   }
 
   /** New keys get new contexts, so that no session of a retired key can be resumed. */

@@ -17,6 +17,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -428,6 +429,20 @@ class TlsNetworkTest {
     old.send(a.address, "after");
     assertThat(next(a.test.logged)).contains("different pool key");
     assertThat(a.received).isEmpty();
+  }
+
+  @Test
+  void andTheStreamsOfItsCommands() throws Exception {
+    TestPeer a = start(QUICK);
+    var served = new CompletableFuture<Channel>();
+    a.network.streams().serveWith(served::complete);
+    start(QUICK).network.streams().dial(a.address).get();
+    Channel stream = served.get();
+    assertThat(stream.isActive()).isTrue();
+
+    a.keys = List.of(Certificates.newAuthority());
+
+    TestLoop.eventually(() -> !stream.isActive());
   }
 
   private static SslContext callerWith(Identity own) throws IOException {

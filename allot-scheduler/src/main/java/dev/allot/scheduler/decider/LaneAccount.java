@@ -46,6 +46,8 @@ final class LaneAccount {
   /** Work that was taken back, and does not count again within this time, is lost. */
   private static final long COMES_BACK_MS = 60_000;
 
+  private static final long ENDS_COUNT_MS = 5_000;
+
   /** A silent decider is replaced within this time of its last delegation. */
   private static final double LONGEST_GAP_MS = 5_000;
 
@@ -93,6 +95,9 @@ final class LaneAccount {
   /** Its weighted max-min share, and its part of what the pool serves beyond all shares. */
   double due;
 
+  /** The part of that which is others' under a full cap. Usage shows it as theirs. */
+  double inherited;
+
   /** Its due when every lane is busy. */
   double sure;
 
@@ -115,6 +120,8 @@ final class LaneAccount {
   private double lagMs;
   private double undelegatedMs;
   private double unreportedDueMs;
+  private double endedRuns;
+  private long endsUntilMs;
   private double takenBackMs;
   private long takenBackUntilMs;
   private long countedAtMs;
@@ -148,7 +155,10 @@ final class LaneAccount {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
     opened = true;
     countedAtMs = nowMs;
-    unreportedDueMs += due * elapsedMs;
+    unreportedDueMs += (due - inherited) * elapsedMs;
+    double ended = tally.sum(PartReport::runs);
+    endsUntilMs = ended > endedRuns ? nowMs + ENDS_COUNT_MS : endsUntilMs;
+    endedRuns = ended;
     double inLedgersMs = tally.lagMs(nowMs);
     double nextMs = inLedgersMs + undelegatedMs + due * elapsedMs * (1 - driftMs / DRIFT_FADES_MS);
     average(lagMs - inLedgersMs - undelegatedMs, elapsedMs);
@@ -156,7 +166,9 @@ final class LaneAccount {
       // Its tasks may begin and end between two reports, and it was due all that they used.
       double waited = Math.max(0, due - served);
       double usedMs = lagMs + waited * elapsedMs - nextMs;
-      unreportedDueMs += beyondTakenBackMs(usedMs, nowMs);
+      double unseenMs = beyondTakenBackMs(usedMs, nowMs);
+      // While none ends, the reports show them all, and the lag leaps only as peers come and go.
+      unreportedDueMs += nowMs < endsUntilMs ? unseenMs : 0;
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);

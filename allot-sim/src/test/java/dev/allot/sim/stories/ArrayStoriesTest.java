@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An array travels as a range, and what its elements have in common is stored once. */
 class ArrayStoriesTest {
@@ -122,6 +123,18 @@ class ArrayStoriesTest {
 
     assertThat(answer.status()).isEqualTo(Submission.Status.UNKNOWN);
     assertThat(answer.error()).asString().contains("CONFLICT", "3 other elements are stored");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "caller-17: each shard stores its elements without hearing from the others",
+      withExceptions = AssertionError.class)
+  void anArrayInConflictStoresNothing() {
+    send(TASK, "1-3");
+
+    send(TASK.toBuilder().script("#!/bin/sh").build(), "1-6");
+
+    assertThat(stage.jobs("j")).map(Job::waiting).containsExactly(3L);
   }
 
   @Test

@@ -13,14 +13,10 @@ import dev.allot.api.Usage;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Figures that the web page shows, and that are false in the peers' answers. */
+/** Figures that the web page shows, and that were false in the peers' answers. */
 class FalseFiguresStoriesTest {
   @Test
-  @ExpectedToFail(
-      value = "page-1: the lane that came first is still counted as due the whole cap",
-      withExceptions = AssertionError.class)
   void noMoreIsDueUnderACapThanTheCap() {
     Lanes.Node group = new Lanes.Node(1, 2, null, null, Map.of("a", lane(1), "b", lane(1)), null);
     Stage stage = new Stage(4, Map.of("g", group), peers(4, 4));

@@ -2,6 +2,7 @@ package dev.allot.sim.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tasks that have files or images, as their shards and workers see them. */
 class FileStoriesTest {
@@ -46,6 +48,22 @@ class FileStoriesTest {
     stage.world.runForMs(10_000);
 
     assertThat(stage.call(PoolApi::status).lanes()).noneMatch(PoolStatus.Lane::waitsForItsShare);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its shard keeps a claim's permits until the result",
+      withExceptions = AssertionError.class)
+  void norDoesItCountTowardItsLanesCap() {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, 1, null, null, null, null)));
+    onEachHost(host -> host.storeHangs = true);
+    stage.submit(1, collecting().build());
+    stage.world.runForMs(2_000);
+
+    List<String> next = stage.submit(1, Stage.sleep("a", 100));
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.states(next)).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
@@ -66,6 +67,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two workers have joined by token. The second is for the lane `rented`, and has been stolen. */
 class JoinTokenStoriesTest {
@@ -305,6 +307,45 @@ class JoinTokenStoriesTest {
 
     assertThat(thief.ready()).isFalse();
     assertThat(honest.ready()).isTrue();
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "Q27: the view remembers only the latest workers that have died",
+      withExceptions = ApiException.class)
+  void soCanOneThatDiedBeforeHundredsOfOthers() {
+    thief.setServiceManager(() -> {});
+    thief.machine().crash();
+    stage.world.runForMs(30_000);
+    List<SimulatedHost> others = new ArrayList<>();
+    while (others.size() <= AgreedView.MOST_GONE_LISTED) {
+      others.add(stage.pool.add(peers(1, 1).asWorkerOnly()));
+      stage.pool.joinByToken(others.getLast(), fleet);
+      stage.pool.start(others.getLast());
+    }
+    stage.world.runForMs(10_000);
+    others.forEach(host -> host.machine().crash());
+    stage.pool.await(() -> stage.view().members().size() == 6, 300_000);
+
+    revokeThief(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Q27: a token does not bound the names that its workers may take",
+      withExceptions = AssertionError.class)
+  void aWorkerCannotDrawTheTasksOfAnotherMachineByItsName() {
+    SimulatedHost named = join(stage.pool.addJoinToken("vault", "rented", BOUNDS), 1);
+    thief.machine().crash();
+    thief.takeName(named.name());
+    stage.pool.start(thief);
+    stage.world.runForMs(20_000);
+
+    stage.submit(10, sleep("rented", 500).toBuilder().hosts(List.of(named.name())).build());
+    stage.world.runForMs(10_000);
+
+    assertThat(stage.runs(run -> run.machine().equals(thief.machine()))).isEmpty();
   }
 
   /**

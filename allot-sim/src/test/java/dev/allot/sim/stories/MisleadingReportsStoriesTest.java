@@ -97,7 +97,6 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("last-shares-2: work taken back later keeps the deadline of the crashed worker's")
   void aPauseAMinuteAfterACrashIsNotDueTwice() {
     Stage stage =
         new Stage(

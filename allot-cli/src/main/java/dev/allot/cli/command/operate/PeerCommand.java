@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
+import dev.allot.cli.command.CommandException;
 import dev.allot.cli.command.Subcommand;
 import dev.allot.cli.input.DeviceOption;
 import dev.allot.cli.input.HostSyntax;
@@ -267,6 +268,14 @@ public class PeerCommand extends Subcommand {
     return new NodeConfig.Joining(ca, fileStore.cacheBytes());
   }
 
+  /** It is no error of usage, after which systemd gives up, as its mount may only be late. */
+  private static void requireProgram(String option, @Nullable Path program) {
+    if (program != null && !(Files.isRegularFile(program) && Files.isExecutable(program))) {
+      throw new CommandException(
+          option + ": " + program + " is not the path of a program that can run");
+    }
+  }
+
   private NodeConfig config() throws IOException {
     NodeConfig.Joining joining = joining();
     int slotCount = slots == null ? Runtime.getRuntime().availableProcessors() : slots;
@@ -281,18 +290,11 @@ public class PeerCommand extends Subcommand {
         throw usage("--data: " + part + " is not a folder");
       }
     }
-    if (notifyProgram != null
-        && !(Files.isRegularFile(notifyProgram) && Files.isExecutable(notifyProgram))) {
-      throw usage(
-          "--notify-program: " + notifyProgram + " is not the path of a program that can run");
-    }
+    requireProgram("--notify-program", notifyProgram);
     if (recordRuns != null && !Files.isDirectory(recordRuns.toAbsolutePath().resolveSibling("."))) {
       throw usage("--record-runs: there is no folder for " + recordRuns);
     }
-    if (healthCheck != null
-        && !(Files.isRegularFile(healthCheck) && Files.isExecutable(healthCheck))) {
-      throw usage("--health-check: " + healthCheck + " is not the path of a program that can run");
-    }
+    requireProgram("--health-check", healthCheck);
     return new NodeConfig(
         requireNonNull(key != null ? key : joinToken),
         data,
