@@ -78,7 +78,7 @@ Also tried by script on that pool: bash with job control, `top`, `pdb` and a res
 2. **Ranks on other machines** can use tickets as they are, if a connection that breaks may end the task. `EnterRun` will need the rank.
 3. **When workers lose the pool key,** `EnterRun` must be taken only from stable peers, as it names its caller. `RunEntered` gives the address to dial and the lane to audit on the worker's word, so take both from the view and the shard then. A stream needs no further gate, since it can do nothing without a ticket.
 4. **The called peer must reach the worker directly.** Messages can go through a third peer, and streams cannot. The client tries its other URLs.
-5. **A stream outlasts a retired pool key,** and does not outlast a restart of the worker. If tasks come to be adopted after a restart, keepers must be killed then, as their parent is the old zygote.
+5. **A stream [first outlasted a retired pool key](bugs/a-stream-outlasted-a-retired-key.md).** It does not outlast a restart of the worker. If tasks come to be adopted after a restart, keepers must be killed then, as their parent is the old zygote.
 6. Python has the fields of a task's use, but no `exec`, and its benchmark has no row for that.
 7. The simulator has no processes, so the swarm never draws an entry. `DrawnEntriesTest` draws them on real ones. Pure cgroup v2, ARM64, GPUs and an entry into a fork server were not tried.
 8. Cells share the host's `/dev/pts`. An instance for each cell would keep tasks of one account from each other's terminals.

@@ -25,7 +25,12 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | brink-5 | [`max_waiting` is not the limit.](max-waiting-is-not-the-limit.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
 | Q51 | [A team that was alone keeps an idle pool.](../surges.md#what-no-scheduler-can-do) | `WaitingCommandsStoriesTest` |
-| page-1, page-4, page-6 | [Usage and attempts have false figures.](false-figures-of-usage-and-attempts.md) | `FalseFiguresStoriesTest` |
+| caller-17, in part | An array's other elements run beside a conflict. | `ArrayStoriesTest` |
+| Q64 | [A harmless counter is refused.](../refusing-filled-caches.md) | `test_changed_modules.py` |
+| Q27, in part | A stolen worker can name any host, and only 512 that are gone can be revoked. A mend needs a new option, or a list with no bound. | `JoinTokenStoriesTest` |
+| Q74, in part | Only a task's first machine can be entered. | `test_machines.py` |
+| | An ended task that awaits the store counts toward its cap. | `FileStoriesTest` |
+| | [A notify program that ends by `kill 0` is run again.](a-health-check-outlived-its-peer.md) | `NotifyProgramTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
@@ -41,7 +46,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N52, N53 | [Starved machines make many views, and go on taking tasks.](starved-machines.md) | `StarvedMachineStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
-| last-shares-1, last-shares-2 | [Usage shows too much due after a pause or a join.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
+| last-shares-1 | [Usage shows too much due when a peer joins or comes back.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
@@ -63,14 +68,10 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
 | vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | None has been written for the first. The second needs a client of 0.9.0. |
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
-| | An ended task that awaits the store counts toward its cap, and a health check on a late mount keeps the unit down. | None has been written. |
-| caller-17, in part | An array's other elements run beside a conflict. | `ArrayStoriesTest` requires that the answer says so. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
-| | A notify program that ends by `kill 0` is run again, a hung health check outlives its peer, and a peer's next process does not know of [a task that cannot be killed](unkillable-process-lost-its-gpu.md). | None has been written. |
 | caller-8 and carry-15 in part, carry-13 | [`scancel -t PENDING` can leave a job held, undo a hold, or cancel what has just started.](scancel-borrows-the-users-hold.md) | They are races between commands, and none has been arranged on a stand-in. |
 | Q17, Q25 | [A refused fork is missed, and pids repeat.](../limits-that-were-bugs.md) | They need another kernel, or very many processes. |
-| Q64 | [A harmless cache is refused.](../refusing-filled-caches.md) | That is on purpose, as guesses gave wrong values. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
@@ -81,13 +82,12 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N7, N49, N51, N59 | [Waits and risks of membership](waits-of-membership-that-stay.md) | Most have no safe fix. |
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
-| | A stolen worker can load the stable peers, draw its lane's tasks, and name any host or zone. Only 512 that are gone can be revoked. | The first three need bounds that no option states yet. The last needs a story of over 256 departures. |
+| | A stolen worker can load the stable peers, and draw its lane's tasks. | No option states a bound that a test could hold it to. |
 | | What waits for an upgrade's finish, and the limits of jobs that 0.6.0 stored | The first ends with the finish, and the second needs that release's own programs. |
 | | A slot idles after a command, a keyless job stays `incomplete`, a folder of backups only grows, and the page's filter searches a part. | They are on purpose. `MachineEndTest` requires the first. |
 | | Plain `snakemake --cluster` waits for a lost job, and Snakemake hears late of an array. | The wait is Snakemake's own. |
 | | Ranks under Landlock alone, `noexec` on every folder, and a container's unknown entry point | Each needs a host that is set up so. |
 | | SIGTERM while the JVM starts | None of our code runs yet. |
-| | A task that awaits `--health-check` is shown as suspended, `allot restart` misses a worker with a new token, and only a task's first machine can be seen. | They need real peers for several seconds each, and CI is over its time. |
 | | Missed targets of speed | They are measured by the benchmarks that the known issues name. |
 
 The leads of [the first testers](../testing-after-0.7.md), of [the next](../testing-after-0.7-again.md), of [the third](../testing-after-0.7-a-third-time.md) and of [the last](../testing-before-0.8.md) are not among these.

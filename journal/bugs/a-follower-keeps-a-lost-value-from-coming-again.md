@@ -6,6 +6,6 @@
 
 **Cause.** `Tracker._tries_again` sends the call under a new key, and a job that has a follower is sealed.
 
-**What a mend needs.** The call could go to a job of its own, but would then run beside the follower that was to come after it. Nothing was tried.
+**What a mend needs.** The call could go to a job of its own, but would then run beside the follower that was to come after it. Or the executor could keep its job open until it has every value. A program that is killed while it waits would then leave its followers waiting for `allot job close`, which is more common than this failure, and less plain. Neither was built.
 
 **Test.** `test_executor_faults.py` loses the value by a mock.

@@ -21,3 +21,9 @@ A model tester of the mends found both on real peers. **No fix was tried**, as t
 **A peer that joins inflates what was due (last-shares-1).** Six lanes ask for 4 slots each, and a peer joins, with no fault. Steps of 10 s showed 5.0 to 5.2 slots due, and once 7.7 on starved cores. Lanes that never waited seemed to get 90 to 95% of their due. Release 0.7.0 has it too. The likely cause is that a shard's new owner carries the last period's due on over the gap (`UsageHistory.carryDuesOn`), while the decider gives the lane's whole due to whichever shard it renews next. So the gap can count twice. `norDoesAPeerThatJoins` shows 5.7 slots, against 4.1 with no join. To check the cause, we left `carryDuesOn` out of a throwaway copy. The highest step fell to 5.0, but another fell to 2.4. So it explains only a part, and cannot simply go. We did not trace the rest.
 
 **A pause after a crash is due twice (last-shares-2).** One worker crashes, and 55 s later another is paused for 11 s. A lane that asked for 2 slots was then due 13.7 to 16.9 in one step, in three runs of three. The fix above brought this in, and it stays because a due of 0 for over a minute was worse. `LaneAccount.beyondTakenBackMs` renews its deadline only if the work that is newly taken back exceeds what it still holds. A smaller amount inherits the first deadline, and is forgotten before its worker returns. `aPauseAMinuteAfterACrashIsNotDueTwice` shows 16.7 slots. Pauses that began 53, 55 and 57 s after the crash showed the leap, and those at 30, 50, 59 and 80 s did not. In a throwaway copy that renewed the deadline for any amount over 20 slot-seconds, the leap was gone, which confirms the cause. To renew it at every negative use would let noise keep the credit for ever, so each amount probably needs a deadline of its own.
+
+## A later try
+
+A lane's fall in lag now counts as use only if one of its tasks has ended in the last 5 s. Otherwise the reports show all its tasks, and a leap can only come from a peer that came or went. That mended last-shares-2 for lanes of long tasks, and its story passes.
+
+It did not mend the other two. A peer that joins gave steps from 3.0 to over 5 slots for 4, and an owner that came back gave 15.3 and then 29.8 for 20. There a shard carries its last due on, while the decider gives the lane's due to whichever shard it renews next. A mend would have the decider count dues for each shard, and drop those of a silent one. That was not built.
