@@ -60,7 +60,7 @@ class UsageTest {
 
     Shell.Outcome end =
         shell.run(
-            "peer --listen 127.0.0.1:1 --join 127.0.0.1:2 --health-check /no/check --key "
+            "peer --listen 127.0.0.1:1 --join 127.0.0.1:2 --http 127.0.0.1:3 --health-check /no/check --key "
                 + key
                 + " --data "
                 + home.resolve("data"));
