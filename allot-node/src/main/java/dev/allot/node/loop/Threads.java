@@ -3,15 +3,25 @@ package dev.allot.node.loop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** Makes the process's threads. All are daemons, named for their job. */
 public final class Threads {
   private static final long IDLE_SECONDS = 60;
+
+  /** It would warn on two lines of each connection that is closed while its network is cut. */
+  private static final Logger TLS_LOG = Logger.getLogger(SslHandler.class.getName());
+
+  static {
+    TLS_LOG.setLevel(Level.OFF);
+  }
 
   private Threads() {}
 

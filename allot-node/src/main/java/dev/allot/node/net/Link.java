@@ -31,7 +31,6 @@ final class Link {
   private final Contact far;
   private @Nullable PeerConnection connection;
   private @Nullable ByteBuf unsent;
-  private boolean urgent;
   private final AtomicLong queuedBytes = new AtomicLong();
   private boolean dialling;
   private long nextDialMs;
@@ -73,8 +72,7 @@ final class Link {
     return candidate.equals(connection);
   }
 
-  void send(byte[] frame, boolean isUrgent) {
-    urgent |= isUrgent;
+  void send(byte[] frame) {
     append(Integer.BYTES + frame.length).writeInt(frame.length).writeBytes(frame);
     open();
   }
@@ -102,7 +100,7 @@ final class Link {
   }
 
   /** Returns the bytes that it wrote. */
-  int flush() {
+  int flush(boolean urgent) {
     if (connection == null || unsent == null) {
       return 0;
     }
@@ -112,7 +110,6 @@ final class Link {
     ticksSinceWrite = 0;
     writesInTick++;
     connection.send(frames, urgent, () -> count(-bytes));
-    urgent = false;
     return bytes;
   }
 

@@ -125,6 +125,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     return credential;
   }
 
+  /** Whether its socket is on another thread than the loop. Call it on the loop. */
+  boolean isApart() {
+    return !channel.eventLoop().inEventLoop();
+  }
+
   int ageTicks() {
     return ageTicks;
   }

@@ -180,7 +180,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
       return;
     }
     sentBytes.addAndGet(frame.length);
-    link.send(frame, envelope.body().urgent());
+    link.send(frame);
+    // Another thread can write it while this turn goes on.
+    if (open != null && open.isApart() && envelope.body().urgent()) {
+      link.flush(true);
+    }
   }
 
   @Override
@@ -254,7 +258,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     while (!toFlush.isEmpty()) {
       Link link = toFlush.remove();
       long fromMicros = loop.nowMicros();
-      int bytes = link.flush();
+      int bytes = link.flush(false);
       if (link.busy()) {
         pacer.wrote(loop.nowMicros() - fromMicros, bytes);
       }

@@ -3,6 +3,7 @@ package dev.allot.node.net;
 import static dev.allot.node.TestLoop.eventually;
 import static dev.allot.node.TestLoop.freeAddress;
 import static dev.allot.node.TestLoop.next;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.env.Envelope;
@@ -11,6 +12,7 @@ import dev.allot.env.PeerId;
 import dev.allot.node.TestLoop;
 import dev.allot.node.tls.Certificates;
 import dev.allot.node.tls.Identity;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,8 +24,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -166,6 +172,21 @@ class WorkersLinksTest {
   }
 
   @Test
+  void anUrgentMessageLeavesBeforeItsTurnEnds() throws Exception {
+    TestPeer stable = stable(PATIENT);
+    TestPeer worker = workerOf(stable, PATIENT);
+
+    stable.test.loop.execute(
+        () -> {
+          stable.network.send(worker.address, envelope(stable, worker, "earlier"));
+          stable.network.send(worker.address, envelope(stable, worker, "start!"));
+          goOn.join();
+        });
+
+    assertThat(List.of(worker.next(), worker.next())).containsExactly("earlier", "start!");
+  }
+
+  @Test
   void aStalledLoopHoldsItsWorkersBackAndThenHearsAllThatTheySent() throws Exception {
     TestPeer stable = stable(PATIENT);
     TestPeer worker = workerOf(stable, new LinkLimits(20, 10_000, 10_000, 64 * MIB, 256 * MIB));
@@ -209,6 +230,26 @@ class WorkersLinksTest {
     stuck.received.clear();
     stable.send(stuck.contact(), "again");
     assertThat(stuck.next()).isEqualTo("again");
+  }
+
+  /** Netty gives up on what is unsent three seconds after the connection is closed. */
+  @Test
+  @Tag("sweep")
+  void closingAConnectionThatTakesNothingLeavesNoWarning() throws Exception {
+    TestPeer stable = stable(LinkLimits.DEFAULT);
+    TestPeer stuck = workerOf(stable, PATIENT);
+    var printed = new ByteArrayOutputStream();
+    var handler = new StreamHandler(printed, new SimpleFormatter());
+    Logger.getLogger("").addHandler(handler);
+    stall(stuck);
+    stable.send(stuck.contact(), "x".repeat(32 * MIB));
+
+    stable.revoked.add(stuck.id);
+    Thread.sleep(5_000);
+
+    Logger.getLogger("").removeHandler(handler);
+    handler.flush();
+    assertThat(printed.toString(UTF_8)).isEmpty();
   }
 
   @Test
