@@ -159,14 +159,18 @@ class Machines(SlurmTestCase):
         self.assertEqual((self.work / "ends").read_text().splitlines()[-1], "ended 1")
         self.assertEqual(self.ok(f"sacct -nXP -j {job} -o state,nnodes"), "COMPLETED|4\n")
 
-    @expectedFailure  # A call that enters a task names none of its further machines.
-    def test_a_step_from_outside_can_look_at_each_machine(self) -> None:
-        (self.work / "job").write_text("#!/bin/bash\nsrun sh -c 'touch $TMPDIR/$SLURM_NODEID'; touch ready; sleep 60")
-        job = self.ok("sbatch --parsable -N2 job").strip()
+    @expectedFailure  # Only the first machine is asked what the task uses.
+    def test_sstat_sees_the_memory_of_each_machine(self) -> None:
+        (self.work / "rank").write_text("""if True:
+            import os, time
+            held = b"x" * (200 << 20) * int(os.environ["SLURM_NODEID"])
+            open("ready" + os.environ["SLURM_NODEID"], "w")
+            time.sleep(60)""")
+        job = self.ok("sbatch --parsable -N2 --mem=400M --wrap 'srun python3 rank'").strip()
         self.addCleanup(self.ok, f"scancel {job}")
-        self.until((self.work / "ready").exists)
-        seen = self.bash(f"srun --jobid {job} --overlap -N2 sh -c 'ls $TMPDIR'").stdout
-        self.assertEqual(sorted(seen.split()), ["0", "1"])
+        self.until((self.work / "ready1").exists)
+        peaks = self.ok(f"sleep 2; sstat -anP --noconvert -o maxrss -j {job}").split()
+        self.assertGreater(max(int(each.removesuffix("K")) for each in peaks), 200 << 10)
 
     def test_the_first_machine_is_the_batch_host(self) -> None:
         job = self.ok("sbatch --parsable -N4 -J wide --wrap 'touch began; sleep 900'").strip()

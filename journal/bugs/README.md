@@ -28,7 +28,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | caller-17, in part | An array's other elements run beside a conflict. | `ArrayStoriesTest` |
 | Q64 | [A harmless counter is refused.](../refusing-filled-caches.md) | `test_changed_modules.py` |
 | Q27, in part | A stolen worker can name any host, and only 512 that are gone can be revoked. A mend needs a new option, or a list with no bound. | `JoinTokenStoriesTest` |
-| Q74, in part | Only a task's first machine can be entered. | `test_machines.py` |
+| Q74, in part | Only a task's first machine can be seen. | `test_machines.py` |
 | | An ended task that awaits the store counts toward its cap. | `FileStoriesTest` |
 | | [A notify program that ends by `kill 0` is run again.](a-health-check-outlived-its-peer.md) | `NotifyProgramTest` |
 | core-12 in part, N57 | [A job stays open.](late-opening-kept-a-job-open.md) | `LateOpeningStoriesTest`, `test_repeated_generators.py` |
