@@ -40,7 +40,7 @@ A decider reserves as many peers as the gang has members, or none, and grants th
 - **A turn is kept once it is owed.** Otherwise the lane's own small tasks, or its bill for the idle slots, would end the gathering just before it is complete.
 - **The lane pays for the slots that idle.** They come off its lag, and a lane of gangs may be a day ahead where others may be five minutes. Without the second, one hour on the whole pool would be forgiven after five minutes.
 - **What failed.** In `workloads/machines/backlog.json` a gang of 16 never started in 40 minutes, and half of the pool idled. A lane of wide tasks keeps the room that they free unless a rival's deadline is clearly earlier, and the gang's deadline grew later as it paid for idle slots. No story had wide tasks in the way. A gang's reservation now stands against that too.
-- Lanes within their shares pass a gang that is over its own for its first minute, as they pass any wide task.
+- Lanes within their shares pass a gang that is over its own for its first minute, as they pass any wide task, and [for as long as it waits for earlier tasks](bugs/a-gathering-gang-held-up-modest-lanes.md).
 
 ### Waits and shares
 
@@ -87,7 +87,7 @@ These held, and left no process on any member:
 
 - A lane that has nothing in the pool for a minute is forgiven its lead.
 - A gang does not outlive its peers' restarts, as no step does.
-- The judge has no ideal for gangs, so it measures their shares and does not judge them.
+- The judge has no ideal for gangs, so it does not judge their own lanes, or idle slots. It [judges the other lanes](bugs/a-gathering-gang-held-up-modest-lanes.md).
 - Only the first member can be entered, and shows its use.
 - Ranks can see and kill what keeps their member's cell. It was a `sleep`, so `srun pkill sleep` failed the task. It is now a program of one system call, `allot-member`, unless the data folder is mounted `noexec`. A link to `sleep` would fail where that program goes by its own name.
 - A retry does not avoid the machines on which it failed. The claim remembers only its first, and the fault may be any member's. Avoiding them all must be a cost in `Gathering`, as the pool may have too few others, and the decider hears only of outright bans.

@@ -40,7 +40,7 @@ public record Bid(
   /** Longer tasks vary too much, and the first of them to end are the shortest. */
   private static final long BRIEF_MS = 10_000;
 
-  private static final float PATIENT_MS = 60_000;
+  public static final float PATIENT_MS = 60_000;
 
   /** A lane whose deadline is earlier by this much lacks a quarter more of its due. */
   public static final float CLEARLY_MS = 2_500;

@@ -124,7 +124,8 @@ public sealed interface OwnerMessage extends Message {
    * The answer to a {@link WorkerMessage.AskPrice}. It takes no account of a reservation.
    *
    * @param obstacle what no slowing would remove; null if the task could start now
-   * @param clearsInMs a guess at when that will be gone; negative if waiting would gain nothing
+   * @param clearsInMs a guess at when that will be gone; negative if waiting would gain nothing.
+   *     For a gang it leaves out the tasks that have passed its reservation.
    * @param clearance what evictions could free; null if nothing, or if the bid is not blocked yet
    */
   record Price(

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
@@ -25,9 +26,13 @@ record RoomForecast(long clearsInMs, long riskedMs) {
 
   private record Leaving(Tenant task, long leftMs) {}
 
-  /** Takes the tasks away in the order in which they should end. Its lane's like are no gain. */
+  /**
+   * Takes the tasks away in the order in which they should end, and the {@code overlooked} at once.
+   * Its lane's like are no gain.
+   */
   static RoomForecast of(
       Collection<Tenant> tasks,
+      Set<Tenant> overlooked,
       Prospect awaited,
       int slots,
       long memoryMb,
@@ -41,7 +46,8 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       lackingMb += countedMb.applyAsLong(task);
       lackingSlots += task.slotsKeptFrom(awaited);
       if (!task.alike(awaited)) {
-        leaving.add(new Leaving(task, leftMs(task, (long) awaited.bid().gatheringMs())));
+        long waitedMs = (long) awaited.bid().gatheringMs();
+        leaving.add(new Leaving(task, overlooked.contains(task) ? 0 : leftMs(task, waitedMs)));
       }
     }
     leaving.sort(Comparator.comparingLong(Leaving::leftMs));
@@ -61,7 +67,8 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       waitMs = next.leftMs;
       squares += (double) waitMs * waitMs;
       kept |=
-          task.slots() >= Math.max(2, slots / 2.0)
+          !overlooked.contains(task)
+              && task.slots() >= Math.max(2, slots / 2.0)
               && task.lane() != awaited.lane()
               && task.standing().weight() >= 1;
     }

@@ -78,6 +78,9 @@ final class Gathering {
   /** Its place among gangs, by the pool's date. */
   long sinceMs;
 
+  /** Tasks that came before its reservations are in its way, so it gains nothing by impatience. */
+  boolean awaitsEarlierTasks;
+
   private final ShapeQueue queue;
   private final Set<PeerId> unanswered = new HashSet<>();
   private final List<Quote> quotes = new ArrayList<>();
@@ -251,6 +254,7 @@ final class Gathering {
     List<PeerId> peers = chosen.stream().map(quote -> quote.peer().id()).toList();
     List<Quote> blocked = chosen.stream().filter(quote -> !isClear(quote)).toList();
     boolean clear = !chosen.isEmpty() && blocked.isEmpty();
+    awaitsEarlierTasks = blocked.stream().anyMatch(quote -> quote.price().clearsInMs() != 0);
     boolean best =
         clear && chosen.stream().map(quote -> quote.peer().zone()).distinct().count() == 1;
     if ((grantsOnTheirWay && !best) || (chosen.isEmpty() && !looksAround)) {

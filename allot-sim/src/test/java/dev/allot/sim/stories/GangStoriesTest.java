@@ -28,6 +28,7 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.workload.format.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -431,11 +432,40 @@ class GangStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("after a minute, no task passes its reservation")
   void aLaneWithinItsShareStartsWhileThePoolIsGathered() {
     stage.submit(1, sleep("c", 3_600_000).toBuilder().suspend(false).build());
     stage.world.runForMs(1_000);
     submit(gang("a", 12, 1_000).exclusive(true));
+    stage.world.runForMs(120_000);
+
+    List<String> ids = stage.submit(4, sleep("b", 1_000));
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void suchALaneCannotKeepItWaitingForEver() {
+    stage.submit(1, sleep("c", 150_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(1_000);
+    String id = submit(gang("a", 12, 1_000).exclusive(true));
+    List<String> ids = new ArrayList<>();
+    for (int second = 0; second < 200; second += 10) {
+      stage.world.runForMs(10_000);
+      ids.addAll(stage.submit(1, sleep("b", 25_000)));
+    }
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+    assertThat(first(id).fromMs()).isGreaterThan(first(ids.get(13)).fromMs());
+  }
+
+  @Test
+  @ExpectedToFail("no task passes it while it waits for those that passed it before")
+  void suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay() {
+    stage.submit(1, sleep("c", 100_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(1_000);
+    submit(gang("a", 12, 1_000).exclusive(true));
+    stage.world.runForMs(30_000);
+    stage.submit(1, sleep("b", 3_600_000).toBuilder().suspend(false).build());
     stage.world.runForMs(120_000);
 
     List<String> ids = stage.submit(4, sleep("b", 1_000));

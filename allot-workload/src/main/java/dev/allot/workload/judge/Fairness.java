@@ -124,11 +124,13 @@ final class Fairness {
     FairnessCheck check = new FairnessCheck(layout, excuses, trickles, findings, margin);
     List<Report.WorstWindow> worst =
         check.check(windows.stream().map(span -> LaneWindow.all(shares, excused, cpu, span)));
-    if (windows.stream()
-        .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
+    // The ideal scheduler knows no tasks on several machines.
+    if (!layout.workload.hasGangs()
+        && windows.stream()
+            .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
       check.checkAtFinish(lanes, ideal.figures(), idealOnOtherDraws());
     }
-    idle.check(windows, findings, margin);
+    idle.check(layout.workload.hasGangs() ? List.of() : windows, findings, margin);
     sureShares.check(findings);
     permits.check(findings);
 

@@ -53,7 +53,7 @@ final class FairnessCheck {
     Workload workload = history.workload();
     return IntStream.rangeClosed(0, (int) Math.floor(workload.runS() - Workload.FULL_WINDOW_S))
         .mapToObj(s -> new Span(Workload.micros(s), Workload.micros(s + Workload.FULL_WINDOW_S)))
-        .filter(window -> healthy(history, window) && !workload.hasGangs())
+        .filter(window -> healthy(history, window))
         .toList();
   }
 
@@ -76,6 +76,7 @@ final class FairnessCheck {
     Map<Integer, LaneWindow> starved = new TreeMap<>();
     windows
         .flatMap(List::stream)
+        .filter(lane -> !hasGangs(lane.node()))
         .forEach(
             lane -> {
               worst.merge(
@@ -116,6 +117,13 @@ final class FairnessCheck {
                     error(lane),
                     leastPart.get(lane.node())))
         .toList();
+  }
+
+  /** One of its tasks may be many times its due, so its share evens out only over several. */
+  private boolean hasGangs(int node) {
+    return layout.workload.streams().stream()
+        .filter(stream -> stream.machinesOrDefault() > 1)
+        .anyMatch(stream -> (stream.lane() + "/").startsWith(layout.tree.path(node) + "/"));
   }
 
   /**

@@ -143,8 +143,9 @@ public final class Judge {
     Fairness.Verdicts shares = fairness.judge(runs, findings);
     if (workload.hasGangs()) {
       notes.add(
-          "shares and idle slots are measured but not judged, as tasks on several machines meet their shares only over hours; the ideal gives each of them one machine");
-    } else if (shares.windows().judgedWindows() == 0) {
+          "lanes with tasks on several machines, and idle slots, are measured but not judged, as such tasks meet their shares only over hours; the ideal gives each of them one machine");
+    }
+    if (shares.windows().judgedWindows() == 0) {
       notes.add(
           "shares and idle slots are measured but not judged, as the run has no 10 minutes of"
               + " healthy network");

@@ -55,6 +55,14 @@ class FairnessTest {
     assertThat(scene.broken()).containsExactly(OFF);
   }
 
+  @ParameterizedTest
+  @CsvSource({"012, true", "001122, false"})
+  void aLaneBesideTasksOnSeveralMachinesIsJudged(String peers, boolean fails) {
+    Scene scene = twoLanes("", "", "'machines': 2", 0).runs(0, peers, 0, END, 10);
+
+    assertThat(scene.broken().contains(OFF)).isEqualTo(fails);
+  }
+
   @Test
   void aPoolThatIdlesInTheRightRatioFails() {
     Scene scene = twoLanes("", "", "", 0).runs(0, "012", 0, END, 10).runs(1, "012", 0, END, 10);
