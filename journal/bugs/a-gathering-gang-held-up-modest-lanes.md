@@ -12,4 +12,4 @@
 
 **Still open.** That last generation can be long, and nothing passes meanwhile (`suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay`). Some hold-up cannot be avoided: a lane that always has one task running would keep a task on every machine out for ever. Brief tasks could still pass, if a clear peer knew how long the others need.
 
-**The judge** skipped every lane of a workload with a gang. `FairnessCheck` now skips only the gang's own lanes, with no new excuse, and the others pass in all four files of `workloads/machines/`. Idle slots are still not judged there. When we tried, `beside-gpus` and `beside-preemptible` had peers that idled 2 to 10% of the time for no reason that the judge knows. We did not trace that.
+**The judge** skipped every lane of a workload with a gang. `FairnessCheck` now skips only the gang's own lanes, with no new excuse, and the others pass in all four files of `workloads/machines/`. That says little while a gang waits. The old excuses then covered a lane that was 18% short in `backlog.json`, and one that got a sixth of its due in a written scene. Idle slots are still not judged there. When we tried, `beside-gpus` and `beside-preemptible` had peers that idled 2 to 10% of the time for no reason that the judge knows. We did not trace that.

@@ -56,9 +56,10 @@ class FairnessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"012, true", "001122, false"})
-  void aLaneBesideTasksOnSeveralMachinesIsJudged(String peers, boolean fails) {
-    Scene scene = twoLanes("", "", "'machines': 2", 0).runs(0, peers, 0, END, 10);
+  @CsvSource({HALF + ", true", ALL + ", false"})
+  void aLaneIsJudgedThoughAnotherHasTasksOnSeveralMachines(String peers, boolean fails) {
+    Scene scene = new Scene("", "", "'machines': 2").backlog(0, 0, END);
+    scene.runs(0, peers, 0, END, 10);
 
     assertThat(scene.broken().contains(OFF)).isEqualTo(fails);
   }
