@@ -121,6 +121,7 @@ class TaskRequest:
     notify_to: str | None = None
     notify_on: Sequence[str] | None = None
     machines: int | None = None
+    singleton: str | None = None
 
     def __post_init__(self) -> None:
         """An iterator would be empty when the task is read or sent again."""

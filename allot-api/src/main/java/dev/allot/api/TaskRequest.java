@@ -71,6 +71,7 @@ import org.jspecify.annotations.Nullable;
  * @param notifyTo who is told of its job, by the operator's program
  * @param notifyOn when: any of {@link #NOTIFY_EVENTS}; by default when the job has ended
  * @param machines it runs on so many at once. Its slots, memory and devices are for each.
+ * @param singleton it starts once the lane's earlier jobs with this same text have ended
  */
 @Value.Builder
 @Built
@@ -131,7 +132,8 @@ public record TaskRequest(
     @Since(7) @Nullable Boolean surviveOom,
     @Since(7) @Nullable String notifyTo,
     @Since(7) @Nullable List<String> notifyOn,
-    @Since(7) @Nullable Integer machines) {
+    @Since(7) @Nullable Integer machines,
+    @Since(8) @Nullable String singleton) {
   public static final int MOST_MACHINES = 64;
   public static final long DEFAULT_GRACE_MS = 10_000;
 

@@ -14,6 +14,7 @@ import dev.allot.api.ExecFrame;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobPage;
 import dev.allot.api.JobQuery;
@@ -560,8 +561,12 @@ public final class AllotClient {
    * such job. Tasks with a long grace period may still be running.
    */
   public List<Job> cancelJob(String lane, String job) {
-    Call call = Call.post("/v1/jobs/cancel", Map.of("lane", lane, "job", job)).taking(CANCEL_HOLD);
-    return sendToJob(call, lane, job).as(JobPage.class).jobs();
+    return cancelJob(new JobCancel(lane, job));
+  }
+
+  public List<Job> cancelJob(JobCancel cancel) {
+    Call call = Call.post("/v1/jobs/cancel", cancel).taking(CANCEL_HOLD);
+    return sendToJob(call, cancel.lane(), cancel.job()).as(JobPage.class).jobs();
   }
 
   public Lanes lanes() {

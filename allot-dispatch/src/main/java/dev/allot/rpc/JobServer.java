@@ -182,22 +182,35 @@ final class JobServer {
       jobs.afterCommit(() -> reply.accept(new Response.Overtaken(found)));
       return;
     }
+    Runnable answer =
+        () ->
+            jobs.counts.count(
+                List.of(name.lane()),
+                name.job(),
+                "",
+                counted -> reply.accept(new Response.Jobs(counted)));
+    if (cancel.onlyWaiting() != null) {
+      shard
+          .tasks()
+          .cancelWaiting(
+              name,
+              cancel.tasks(),
+              cancel.stamp(),
+              all -> {
+                if (all) {
+                  answer.run();
+                } else {
+                  reply.accept(new Response.Noted());
+                }
+              });
+      return;
+    }
     // Each shard that it changes notes the cancel, as it may be the only one to get it.
     if (!found.isEmpty()) {
       jobs.auditRows.add(cancel.stamp(), AuditAction.JOB_CANCEL, name.lane(), name.job(), "");
     }
     jobs.home.registry.cancel(name);
-    shard
-        .tasks()
-        .cancelJob(
-            name.lane(),
-            name.job(),
-            () ->
-                jobs.counts.count(
-                    List.of(name.lane()),
-                    name.job(),
-                    "",
-                    counted -> reply.accept(new Response.Jobs(counted))));
+    shard.tasks().cancelJob(name.lane(), name.job(), answer);
   }
 
   static Response setControl(ShardJobs jobs, View view, Request.SetControl set) {

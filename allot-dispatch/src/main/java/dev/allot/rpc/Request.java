@@ -81,16 +81,21 @@ public sealed interface Request {
   record CountListed(long laneVersion, String asker, List<JobRef> jobs) implements Request {}
 
   /**
-   * Answered with {@link Response.Jobs} or {@link Response.Overtaken}.
+   * Answered with {@link Response.Jobs} or {@link Response.Overtaken}, or with {@link
+   * Response.Noted} if a full disk has left some tasks waiting.
    *
    * @param versions by id, the jobs of the name that it may cancel, with their latest controls
+   * @param onlyWaiting true if it spares the tasks that have started
+   * @param tasks with that, the only ones that it may cancel
    */
   record CancelJob(
       int lane,
       String job,
       AuditStamp stamp,
       @Since(6) @Nullable Map<Long, Long> versions,
-      @Since(6) @Nullable ChangeScope scope)
+      @Since(6) @Nullable ChangeScope scope,
+      @Since(8) @Nullable Boolean onlyWaiting,
+      @Since(8) @Nullable List<TaskRef> tasks)
       implements Request {}
 
   /** Answered with {@link Response.JobPermits}. */

@@ -6,6 +6,7 @@ import dev.allot.api.Demand;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
@@ -275,13 +276,12 @@ public final class Gateway {
   }
 
   public void cancelJob(
-      String lane,
-      String job,
-      @Nullable String revision,
-      Precondition condition,
-      Reply<List<Job>> reply) {
+      JobCancel cancel, @Nullable String revision, Precondition condition, Reply<List<Job>> reply) {
+    long cameAtMs = changer.nowMs();
     inLatestView(
-        condition, reply, () -> changer.cancel(lane, job, terms(revision, condition), reply));
+        condition,
+        reply,
+        () -> changer.cancel(cancel, terms(revision, cameAtMs, condition), reply));
   }
 
   public void jobRevision(String lane, String job, Precondition condition, Reply<String> reply) {
@@ -290,12 +290,18 @@ public final class Gateway {
 
   public void changeJob(
       JobChange change, @Nullable String revision, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(condition, reply, () -> changer.change(change, terms(revision, condition), reply));
+    long cameAtMs = changer.nowMs();
+    inLatestView(
+        condition,
+        reply,
+        () -> changer.change(change, terms(revision, cameAtMs, condition), reply));
   }
 
   public void closeJob(
       JobClose close, @Nullable String revision, Precondition condition, Reply<List<Job>> reply) {
-    inLatestView(condition, reply, () -> changer.close(close, terms(revision, condition), reply));
+    long cameAtMs = changer.nowMs();
+    inLatestView(
+        condition, reply, () -> changer.close(close, terms(revision, cameAtMs, condition), reply));
   }
 
   public void rerunJob(
@@ -311,8 +317,8 @@ public final class Gateway {
         () -> rerunner.rerun(rerun, new RerunTerms(seen, caller, condition, false), reply));
   }
 
-  private JobChanger.Terms terms(@Nullable String revision, Precondition condition) {
-    return new JobChanger.Terms(revision, recheck(condition), stamps.next(condition));
+  private JobChanger.Terms terms(@Nullable String revision, long cameAtMs, Precondition condition) {
+    return new JobChanger.Terms(revision, cameAtMs, recheck(condition), stamps.next(condition));
   }
 
   private Recheck recheck(Precondition condition) {

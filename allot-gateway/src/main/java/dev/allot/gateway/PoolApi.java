@@ -6,6 +6,7 @@ import dev.allot.api.Demand;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
@@ -131,7 +132,12 @@ public interface PoolApi {
   /**
    * Cancels what is unfinished of a job, and answers with its counts; with none if it has no tasks.
    */
-  void cancelJob(String lane, String job, @Nullable String revision, Reply<List<Job>> reply);
+  void cancelJob(JobCancel cancel, @Nullable String revision, Reply<List<Job>> reply);
+
+  default void cancelJob(
+      String lane, String job, @Nullable String revision, Reply<List<Job>> reply) {
+    cancelJob(new JobCancel(lane, job), revision, reply);
+  }
 
   default void cancelJob(String lane, String job, Reply<List<Job>> reply) {
     cancelJob(lane, job, null, reply);

@@ -13,6 +13,7 @@ import dev.allot.api.Demand;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
@@ -327,8 +328,9 @@ public final class TeamApi implements PoolApi {
   }
 
   @Override
-  public void cancelJob(
-      String lane, String job, @Nullable String revision, Reply<List<Job>> reply) {
+  public void cancelJob(JobCancel cancel, @Nullable String revision, Reply<List<Job>> reply) {
+    String lane = cancel.lane();
+    String job = cancel.job();
     if (isConfinedToJob(lane, job)) {
       // As `scancel $SLURM_JOB_ID` does. An array has others' tasks.
       Consumer<List<Job>> ifAlone =
@@ -336,12 +338,12 @@ public final class TeamApi implements PoolApi {
             if (found.stream().mapToLong(Job::total).sum() > 1) {
               forbid(reply, CONFINED);
             } else if (mayChange(reply)) {
-              pool.cancelJob(lane, job, revision, reply);
+              pool.cancelJob(cancel, revision, reply);
             }
           };
       pool.jobs(lane, job, Reply.of(ifAlone, reply::fail));
     } else if (mayChange(reply) && allowed(lane, "lane", reply)) {
-      pool.cancelJob(lane, job, revision, reply);
+      pool.cancelJob(cancel, revision, reply);
     }
   }
 

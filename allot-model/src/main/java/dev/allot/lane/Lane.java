@@ -245,14 +245,11 @@ public record Lane(
     return KeyPlaces.of(key, shards.size());
   }
 
-  /**
-   * A shard's part of the lane's limit. Every shard takes one task at least, or some keys never
-   * could.
-   */
+  /** A shard's part of the lane's limit. */
   public long maxWaitingOn(int shard) {
     int width = widthWith(shard);
     long extra = shards.indexOf(shard) < maxWaiting % width ? 1 : 0;
-    return Math.max(1, maxWaiting / width + extra);
+    return maxWaiting / width + extra;
   }
 
   /**

@@ -76,7 +76,20 @@ public record FlatRequest(
             null,
             null),
         new JobLink(
-            job, position, after, maxRunning, null, null, null, null, null, null, null, null, null),
+            job,
+            position,
+            after,
+            maxRunning,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null),
         null);
   }
 }

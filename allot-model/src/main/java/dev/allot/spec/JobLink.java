@@ -30,7 +30,8 @@ public record JobLink(
     @Since(6) @Nullable Map<String, List<Long>> jobIds,
     @Since(6) @Nullable Integer spareIds,
     @Since(7) @Nullable String notifyTo,
-    @Since(7) @Nullable List<String> notifyOn) {
+    @Since(7) @Nullable List<String> notifyOn,
+    @Since(8) @Nullable String singleton) {
 
   public static JobLink of(TaskRequest task) {
     return new JobLink(
@@ -46,7 +47,8 @@ public record JobLink(
         null,
         task.spareIds(),
         task.notifyTo(),
-        task.notifyOn());
+        task.notifyOn(),
+        task.singleton());
   }
 
   JobLink withJobIds(Map<String, List<Long>> ids) {
@@ -66,7 +68,8 @@ public record JobLink(
         .afterEach(afterEach)
         .spareIds(spareIds)
         .notifyTo(notifyTo)
-        .notifyOn(notifyOn);
+        .notifyOn(notifyOn)
+        .singleton(singleton);
   }
 
   /** The names or ids of the jobs that it waits for in this way. */
@@ -77,7 +80,7 @@ public record JobLink(
           case END -> afterAny;
           case FAILURE -> afterFailure;
           case EACH -> afterEach == null ? null : List.of(afterEach);
-          case INPUT -> null;
+          case INPUT, TURN -> null;
         };
     return requireNonNullElse(jobs, List.of());
   }

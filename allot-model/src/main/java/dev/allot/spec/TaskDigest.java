@@ -91,6 +91,7 @@ public final class TaskDigest {
     putIfSet("hosts", resources.hosts() == null ? null : resources.hosts().describe());
     putUnless("survive_oom", task.policy().survivesOom(), false);
     putUnless("machines", resources.machinesOrDefault(), 1);
+    putIfSet("singleton", task.job().singleton());
   }
 
   private void putAll(@Nullable Collection<String> texts) {

@@ -11,7 +11,10 @@ public enum WaitKind {
   EACH("after_each"),
   /** No wait: the task takes the job's files, so the job's record must outlast it. */
   @Since(6)
-  INPUT("input_from");
+  INPUT("input_from"),
+  /** For no one job: its own must be the first in the line of singletons that has this name. */
+  @Since(8)
+  TURN("singleton");
 
   public static final ImmutableList<WaitKind> ALL = ImmutableList.of(SUCCESS, END, FAILURE, EACH);
 

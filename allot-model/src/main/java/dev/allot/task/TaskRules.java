@@ -283,6 +283,10 @@ public final class TaskRules {
   }
 
   private static @Nullable String afterProblem(TaskRequest task) {
+    if (task.singleton() != null && (task.job() == null || !validName(task.singleton()))) {
+      return "singleton: is for the tasks of a job, and has 1 to %d characters"
+          .formatted(MAX_NAME_CHARS);
+    }
     JobLink link = JobLink.of(task);
     for (WaitKind kind : WaitKind.ALL) {
       List<String> jobs = link.awaited(kind);

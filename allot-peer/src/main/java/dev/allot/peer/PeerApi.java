@@ -10,6 +10,7 @@ import dev.allot.api.Demand;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
@@ -239,9 +240,8 @@ final class PeerApi implements PoolApi {
   }
 
   @Override
-  public void cancelJob(
-      String lane, String job, @Nullable String revision, Reply<List<Job>> reply) {
-    serve(reply, (gateway, once) -> gateway.cancelJob(lane, job, revision, condition, once));
+  public void cancelJob(JobCancel cancel, @Nullable String revision, Reply<List<Job>> reply) {
+    serve(reply, (gateway, once) -> gateway.cancelJob(cancel, revision, condition, once));
   }
 
   @Override

@@ -42,6 +42,7 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.shard.upgrade.OldRows;
+import dev.allot.spec.WaitKind;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -141,7 +142,7 @@ public final class ShardJobs {
     reports = new JobReports(state, batch, rows, mail);
     items = new ItemWaits(state, batch, parking, mail, cancellations);
     watches = new ItemWatches(state, batch, parking, rows, results, mail);
-    gates = new Gates(state, parking, mail, cancellations, items);
+    gates = new Gates(state, parking, mail, cancellations, items, loop);
     controls = new Controls(state, batch, parking, mail);
     restoreChecks = new RestoreChecks(state, batch, home, rows, controls, random);
     traces = restoreChecks.traces;
@@ -152,7 +153,11 @@ public final class ShardJobs {
           gates.finished(queue);
           watches.finished(queue, task);
         });
-    state.onStopped(reports::stopped);
+    state.onStopped(
+        queue -> {
+          reports.stopped(queue);
+          gates.leaveLineIfOver(queue);
+        });
     state.onGranted(reports::granted);
     parking.onLoaded(gates::checkAgainIfDue);
     state.onForgottenCancel(cancellations::repeat);
@@ -337,6 +342,10 @@ public final class ShardJobs {
   private void receive(int from, Letter letter) {
     switch (letter) {
       case Letter.Report report -> home.receive(from, report);
+      case Letter.Follow follow when follow.on().kind() == WaitKind.TURN ->
+          home.lines.receive(from, follow);
+      case Letter.LeaveLine leave -> home.lines.receive(from, leave);
+      case Letter.NextInLine next -> home.lines.receive(next);
       case Letter.Follow follow -> home.followers.receive(from, follow);
       case Letter.Unfollow unfollow -> home.followers.receive(from, unfollow);
       case Letter.Notify notify -> home.receive(notify);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Explanation;
 import dev.allot.api.Submission;
@@ -39,6 +40,8 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.CommitWindow;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.spec.WaitKind;
+import dev.allot.task.TaskId;
 import dev.allot.task.TaskRef;
 import dev.allot.view.Amendment;
 import dev.allot.view.AuditRecord;
@@ -180,7 +183,31 @@ public final class Tasks {
 
   private void admit(Arrival arrival) {
     List<Admitted> answers = admit(NewTask.unpack(arrival.tasks));
-    batch.afterCommit(() -> arrival.reply.accept(answers));
+    List<Integer> singletons =
+        IntStream.range(0, answers.size())
+            .filter(
+                i ->
+                    answers.get(i).task() != null
+                        && answers.get(i).status() != Submission.Status.CONFLICT
+                        && Gates.lineOf(arrival.tasks.get(i).after()) != null)
+            .boxed()
+            .toList();
+    if (singletons.isEmpty()) {
+      batch.afterCommit(() -> arrival.reply.accept(answers));
+      return;
+    }
+    // One that is sent after this answer must not get its place in line first.
+    jobs.gates.whenInLine(
+        Lists.transform(singletons, i -> requireNonNull(answers.get(i).task())),
+        inLine -> {
+          if (!inLine) {
+            singletons.forEach(
+                i ->
+                    answers.set(
+                        i, Admitted.NOT_IN_LINE.with(requireNonNull(answers.get(i).tally()))));
+          }
+          batch.afterCommit(() -> arrival.reply.accept(answers));
+        });
   }
 
   /** Tasks that the job's record has not counted, or has lost count of, show damage. */
@@ -245,9 +272,9 @@ public final class Tasks {
     batch.whenThereIsRoom(reply, () -> cancelNow(ref, stamp, reply));
   }
 
-  private void noteCancel(Task task, int laneId, AuditStamp stamp) {
-    String detail = task.job() == null ? "" : "of job " + task.job();
-    jobs.auditRows.add(stamp, AuditAction.TASK_CANCEL, laneId, task.id(), detail);
+  private void noteCancel(String id, @Nullable String job, int laneId, AuditStamp stamp) {
+    String detail = job == null ? "" : "of job " + job;
+    jobs.auditRows.add(stamp, AuditAction.TASK_CANCEL, laneId, id, detail);
     if (state.lanes.has(laneId)) {
       Lane lane = state.lanes.get(laneId);
       List<Integer> shards = lane.shards();
@@ -256,7 +283,7 @@ public final class Tasks {
         jobs.mail.post(
             next,
             new Letter.TaskCancelled(
-                AuditRecord.of(stamp, AuditAction.TASK_CANCEL, lane, task.id(), detail)));
+                AuditRecord.of(stamp, AuditAction.TASK_CANCEL, lane, id, detail)));
       }
     }
   }
@@ -269,7 +296,7 @@ public final class Tasks {
       Claim claim = state.claims.get(ref);
       boolean claimed = claim != null && claim.state() != Claim.State.WAITING;
       if (!(claimed ? requireNonNull(claim).stopAsked() : state.queueOf(ref).cancelling)) {
-        noteCancel(task, state.queueOf(ref).key().lane(), stamp);
+        noteCancel(task.id(), task.job(), state.queueOf(ref).key().lane(), stamp);
       }
       cancellations.cancel(backlog.load(ref));
     } else {
@@ -328,9 +355,39 @@ public final class Tasks {
     }
   }
 
+  /** See {@link WaitingCancel}. */
+  public void cancelWaiting(
+      JobRef name, @Nullable List<TaskRef> only, AuditStamp stamp, Consumer<Boolean> then) {
+    new WaitingCancel(
+            state, batch, parking, name, only, task -> cancelIfWaiting(task, name, stamp), then)
+        .step();
+  }
+
+  private int cancelIfWaiting(TaskRef ref, JobRef name, AuditStamp stamp) {
+    byte[] row = batch.read(RowKeys.task(ref));
+    OpenTask open = row == null ? null : state.cache.parts.read(ref, row);
+    Claim claim = state.claims.get(ref);
+    if (open == null
+        || (claim != null && claim.state() != Claim.State.WAITING)
+        || !state.queueOf(ref).job().name().equals(name)) {
+      return 0;
+    }
+    parking.load(ref.queue());
+    // Each has an entry of its own, by which a shard that has gone back in time cancels it again.
+    String id = new TaskId(state.shard, ref).toString();
+    long entry = Hashing.murmur3_128().hashUnencodedChars(stamp.id() + " " + id).asLong() >>> 2;
+    noteCancel(id, name.job(), name.lane(), new AuditStamp(stamp.by(), stamp.atMs(), entry));
+    long recorded = results.bytesRecorded();
+    cancellations.cancel(open);
+    return open.row().length + (int) (results.bytesRecorded() - recorded);
+  }
+
   /** The jobs that a task still waits for. */
   public List<JobRef> awaitedBy(TaskRef task) {
-    return Gates.awaitedBy(state.queueOf(task).row()).stream().map(Dependency::ref).toList();
+    return Gates.awaitedBy(state.queueOf(task).row()).stream()
+        .filter(on -> on.kind() != WaitKind.TURN)
+        .map(Dependency::ref)
+        .toList();
   }
 
   void resumeCancels() {

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that a real pool gives only at moments which are hard to arrange. */
 @Timeout(120)
@@ -177,17 +176,11 @@ class StandInPoolTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "client-16: sbatch holds a singleton while it looks for rivals",
-      withExceptions = AssertionError.class)
   void aSingletonWhoseSenderDiesIsNotLeftHeld() throws IOException {
     assertThat(sendSingleton(false)).first().asString().doesNotContain("\"hold\":true");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "client-6: a try that meets a rival is cancelled, with its user's subscription",
-      withExceptions = AssertionError.class)
   void aSingletonThatMeetsARivalIsStoredOnce() throws IOException {
     assertThat(sendSingleton(true)).hasSize(1);
   }

@@ -106,6 +106,7 @@ public final class Templates {
         .graceMs(either(task.graceMs(), defaults.graceMs()))
         .after(either(task.after(), defaults.after()))
         .afterAny(either(task.afterAny(), defaults.afterAny()))
+        .singleton(task.singleton())
         .afterFailure(either(task.afterFailure(), defaults.afterFailure()))
         .hold(either(task.hold(), defaults.hold()))
         .exclusive(either(task.exclusive(), defaults.exclusive()))

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.Outage;
@@ -21,13 +22,16 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.record.ChangeScope;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
+import dev.allot.task.TaskId;
 import dev.allot.task.TaskRules;
 import dev.allot.view.AuditStamp;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,9 @@ public final class JobChanger {
           ApiError.Code.OVERTAKEN,
           "revision: the job has changed since this call began, so it left the later work alone. A try may have been carried out before that; read the job, and repeat the call if it is still meant");
 
+  /** No caller has given a call up, repeated it and sent a new job in less. */
+  private static final long PROMPT_MS = 250;
+
   private static final int MOST_TRIES = 10;
   private static final long CANCEL_HOLD_MS = 20_000;
   private static final long RECOUNT_PATIENCE_MS = 3_000;
@@ -58,13 +65,19 @@ public final class JobChanger {
    * Who asks for a change, and on what terms.
    *
    * @param revision the text of what the caller has seen; null to take the job as it is found
+   * @param cameAtMs when the call reached this peer, by {@link #nowMs}
    */
-  public record Terms(@Nullable String revision, Recheck recheck, AuditStamp stamp) {}
+  public record Terms(
+      @Nullable String revision, long cameAtMs, Recheck recheck, AuditStamp stamp) {}
 
   public JobChanger(Loop loop, RpcClient rpc, JobCalls jobs) {
     this.loop = loop;
     this.rpc = rpc;
     this.jobs = jobs;
+  }
+
+  public long nowMs() {
+    return loop.nowMs();
   }
 
   /** A name that no job has also has a revision. */
@@ -86,8 +99,9 @@ public final class JobChanger {
     call.read();
   }
 
-  public void cancel(String lane, String job, Terms terms, Reply<List<Job>> reply) {
-    new Cancel(lane, job, terms, reply).read();
+  public void cancel(JobCancel cancel, Terms terms, Reply<List<Job>> reply) {
+    NewOptions.require(cancel, jobs.level());
+    new Cancel(cancel, terms, reply).read();
   }
 
   public void close(JobClose close, Terms terms, Reply<List<Job>> reply) {
@@ -178,12 +192,35 @@ public final class JobChanger {
       }
     }
 
-    /** A caller that still waits after the read has done nothing since, so it needs no revision. */
+    /**
+     * Without a revision, the call's arrival dates it. If it has stalled since, its caller may have
+     * gone on unseen, and only one that still waits will repeat it.
+     */
+    private boolean mayMeetLaterWork(List<JobRecord> line) {
+      long stalledMs = loop.nowMs() - terms.cameAtMs();
+      Predicate<JobRecord> mayBeLater =
+          stalledMs < JobRevision.SENDING_SLACK_MS
+              ? job ->
+                  job.mayHaveBegunAfter(loop.wallMs() - stalledMs) && job.wasSentWithin(stalledMs)
+              : job -> job.wasSentWithin(stalledMs) || mayUndoChangeOf(job);
+      return seen == null && stalledMs >= PROMPT_MS && line.stream().anyMatch(mayBeLater);
+    }
+
+    /** A control bears no date. */
+    boolean mayUndoChangeOf(JobRecord job) {
+      return false;
+    }
+
     private void compare(List<JobRecord> line) {
       JobRevision now = JobRevision.of(line).at(loop.wallMs());
       stale = seen != null && !now.standsSince(seen);
       if (seen != null && !isSafe(line, now, seen)) {
         reply.fail(OVERTAKEN);
+      } else if (mayMeetLaterWork(line)) {
+        reply.fail(
+            new ApiError(
+                ApiError.Code.UNAVAILABLE,
+                "the call was held up, and the job may have changed meanwhile; repeat it, or name a revision"));
       } else if (terms.recheck().passes(reply::fail)) {
         line.forEach(job -> noteVersion(job.ref.id(), job.control().version()));
         goOn(() -> act(line, () -> forEach(line, this::setControl, this::answer)));
@@ -329,14 +366,40 @@ public final class JobChanger {
     }
 
     @Override
+    boolean mayUndoChangeOf(JobRecord job) {
+      return job.control().version() > 0 && !job.control().has(change);
+    }
+
+    @Override
     void controlOvertaken() {
       overtaken = true;
     }
   }
 
   private final class Cancel extends Call {
-    Cancel(String lane, String job, Terms terms, Reply<List<Job>> reply) {
-      super(new JobChange(lane, job, null, null), terms, reply);
+    private final boolean onlyWaiting;
+    private final @Nullable List<TaskId> only;
+
+    Cancel(JobCancel cancel, Terms terms, Reply<List<Job>> reply) {
+      super(new JobChange(cancel.lane(), cancel.job(), null, null), terms, reply);
+      onlyWaiting = Boolean.TRUE.equals(cancel.onlyWaiting());
+      List<String> ids = cancel.tasks();
+      only =
+          ids == null
+              ? null
+              : ids.stream()
+                  .filter(Objects::nonNull)
+                  .map(TaskId::parse)
+                  .filter(Objects::nonNull)
+                  .toList();
+      if (ids != null
+          && (!onlyWaiting
+              || ids.size() > JobCancel.MOST_TASKS
+              || requireNonNull(only).size() < ids.size())) {
+        throw ApiException.invalid(
+            "tasks: goes with only_waiting, and takes at most %d ids of tasks"
+                .formatted(JobCancel.MOST_TASKS));
+      }
     }
 
     @Override
@@ -359,6 +422,9 @@ public final class JobChanger {
 
     @Override
     JobControl nextControl(JobRecord job) {
+      if (onlyWaiting) {
+        return super.nextControl(job);
+      }
       // A rerun that is cut short must take the rest later, or its job could never be mended.
       boolean forGood = job.origin() == null;
       return super.nextControl(job).asCancel(loop.wallMs(), forGood);
@@ -369,12 +435,26 @@ public final class JobChanger {
       Map<Long, Long> allowed = new TreeMap<>(versions);
       IntFunction<Request> request =
           shard ->
-              new Request.CancelJob(job.lane(), job.job(), stamp, allowed, scopes.apply(shard));
+              new Request.CancelJob(
+                  job.lane(),
+                  job.job(),
+                  stamp,
+                  allowed,
+                  scopes.apply(shard),
+                  onlyWaiting ? true : null,
+                  only == null
+                      ? null
+                      : only.stream().filter(id -> id.shard() == shard).map(TaskId::ref).toList());
       Consumer<Response> onAnswer =
           answer -> {
             if (answer instanceof Response.Overtaken later) {
               later.versions().forEach(this::noteVersion);
               overtaken = true;
+            } else if (answer instanceof Response.Noted) {
+              error =
+                  new ApiError(
+                      ApiError.Code.CONFLICT,
+                      "job: some of its tasks still wait, as a disk is too full to cancel so many one by one; cancel the whole job");
             }
           };
       new Gather<>(rpc, Response.class, onAnswer)

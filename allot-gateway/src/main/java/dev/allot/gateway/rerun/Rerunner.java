@@ -166,7 +166,7 @@ public final class Rerunner {
                         found -> {
                           call.sentBefore = found.get(rerun);
                           JobRecord record = found.get(origin);
-                          call.holds = stranded != null && record != null ? record.control() : null;
+                          call.control = record == null ? JobControl.NONE : record.control();
                           call.begin(counted, record, cursor);
                         },
                         reply::fail)),
@@ -178,15 +178,6 @@ public final class Rerunner {
         .memoryMb(request.memoryMb() != null ? request.memoryMb() : task.memoryMb())
         .slots(request.slots() != null ? request.slots() : task.slots())
         .timeLimitMs(request.timeLimitMs() != null ? request.timeLimitMs() : task.timeLimitMs());
-  }
-
-  private static boolean startsInOrder(Task task) {
-    return task.item() != null && task.request() != null && task.request().maxRunning() != null;
-  }
-
-  /** Such a task may rest on the one before it. Under a higher limit they overlap anyway. */
-  private static boolean isAStep(Task task) {
-    return startsInOrder(task) && Objects.equals(requireNonNull(task.request()).maxRunning(), 1);
   }
 
   private static String reasonOf(Task task) {
@@ -223,7 +214,7 @@ public final class Rerunner {
     private Opening.@Nullable Rerun link;
 
     private @Nullable JobRecord sentBefore;
-    private @Nullable JobControl holds;
+    private JobControl control = JobControl.NONE;
     private @Nullable Job counts;
     private @Nullable Integer spareIds;
 
@@ -280,6 +271,27 @@ public final class Rerunner {
       }
     }
 
+    /** As it was sent, but for the limits that were set on its job since. */
+    private TaskRequest requestOf(Task task) {
+      TaskRequest.Builder first = requireNonNull(task.request()).toBuilder();
+      if (control.timeLimitMs() != null) {
+        first.timeLimitMs(control.timeLimitMs() == 0 ? null : control.timeLimitMs());
+      }
+      if (control.maxRunning() != null) {
+        first.maxRunning(control.maxRunning() == 0 ? null : control.maxRunning());
+      }
+      return first.build();
+    }
+
+    private boolean startsInOrder(Task task) {
+      return task.item() != null && task.request() != null && requestOf(task).maxRunning() != null;
+    }
+
+    /** Such a task may rest on the one before it. Under a higher limit they overlap anyway. */
+    private boolean isAStep(Task task) {
+      return startsInOrder(task) && Objects.equals(requestOf(task).maxRunning(), 1);
+    }
+
     private void conflict(String why) {
       reply.fail(new ApiError(ApiError.Code.CONFLICT, "job: " + why));
     }
@@ -293,7 +305,7 @@ public final class Rerunner {
       Consumer<TaskPage> onPage =
           page -> {
             List<Task> tasks = Stream.concat(earlier.stream(), page.tasks().stream()).toList();
-            if (tasks.stream().noneMatch(Rerunner::startsInOrder)) {
+            if (tasks.stream().noneMatch(this::startsInOrder)) {
               sift(at, page);
             } else if (page.next() != null
                 && page.unreachableShards() == null
@@ -302,7 +314,7 @@ public final class Rerunner {
             } else if (page.unreachableShards() == null
                 && tasks.size() < at.wanted()
                 && page.next() != null
-                && tasks.stream().anyMatch(Rerunner::isAStep)) {
+                && tasks.stream().anyMatch(this::isAStep)) {
               conflict(
                   "its tasks run one by one, and a rerun can keep at most %d of them in order; submit those items under a new name"
                       .formatted(tasks.size()));
@@ -539,12 +551,12 @@ public final class Rerunner {
     }
 
     private boolean staysHeld(FirstSender sender) {
-      return holds != null
-          && holds.holdsSentIn(sender.hold() == null ? null : Long.valueOf(sender.hold()));
+      return stranded != null
+          && control.holdsSentIn(sender.hold() == null ? null : Long.valueOf(sender.hold()));
     }
 
     private TaskRequest again(Task task) {
-      TaskRequest first = requireNonNull(task.request());
+      TaskRequest first = requestOf(task);
       // Results of data format 3 have only the token's name, and older ones nothing.
       FirstSender sender =
           requireNonNullElse(

@@ -345,7 +345,7 @@ final class AfterResolver {
           case SUCCESS ->
               recordOf(name).state() == Job.State.SUCCEEDED && !recordOf(name).skipped();
           case END -> recordOf(name).over();
-          case FAILURE, EACH, INPUT -> false;
+          case FAILURE, EACH, INPUT, TURN -> false;
         };
   }
 

@@ -18,15 +18,12 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.model.LaneKey;
 import dev.allot.task.TaskRules;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Finds the tasks that would be refused as conflicts, and stores none. A submission takes the other
@@ -35,9 +32,7 @@ import java.util.TreeMap;
 public final class KeyConflicts {
   private static final int MAX_KEYS_PER_PIECE = 250;
 
-  private record Item(int place, LaneKey key, long digest, String account) {}
-
-  private record Piece(int shard, List<Item> items) {}
+  record Item(int place, LaneKey key, long digest, String account) {}
 
   private final RpcClient rpc;
   private final FreshViews fresh;
@@ -66,7 +61,7 @@ public final class KeyConflicts {
       List<Optional<Sender>> senders,
       LaneTree lanes,
       Reply<List<Integer>> reply) {
-    Map<Integer, List<Item>> byShard = new TreeMap<>();
+    List<Item> items = new ArrayList<>();
     for (int i = 0; i < tasks.size(); i++) {
       TaskRequest task = tasks.get(i);
       String problem = TaskRules.problem(task);
@@ -75,23 +70,46 @@ public final class KeyConflicts {
       }
       Lane lane = lanes.leaf(task.lane());
       if (lane != null && task.key() != null) {
-        Item item =
+        items.add(
             new Item(
                 i,
                 new LaneKey(lane.id(), task.key()),
                 TaskRules.digest(task),
-                senders.get(i).map(Sender::account).orElse(""));
-        for (int shard : lane.shardsOf(task.key())) {
-          byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(item);
-        }
+                senders.get(i).map(Sender::account).orElse("")));
       }
     }
-    Deque<Piece> pieces = new ArrayDeque<>();
-    byShard.forEach(
-        (shard, items) ->
-            Lists.partition(items, MAX_KEYS_PER_PIECE)
-                .forEach(piece -> pieces.add(new Piece(shard, piece))));
-    askNext(pieces, new ArrayList<>(), reply);
+    compare(lanes, items, reply);
+  }
+
+  /**
+   * Answers with the places of those that are in conflict. Each shard is asked a piece at a time.
+   */
+  void compare(LaneTree lanes, List<Item> items, Reply<List<Integer>> reply) {
+    ListMultimap<Integer, Item> byShard = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (Item item : items) {
+      lanes
+          .get(item.key.lane())
+          .shardsOf(item.key.key())
+          .forEach(shard -> byShard.put(shard, item));
+    }
+    List<Integer> found = new ArrayList<>();
+    List<ApiError> errors = new ArrayList<>();
+    Countdown shards =
+        new Countdown(
+            byShard.keySet().size(),
+            () ->
+                errors.stream()
+                    .findFirst()
+                    .ifPresentOrElse(
+                        reply::fail, () -> reply.ok(found.stream().sorted().toList())));
+    for (int shard : byShard.keySet()) {
+      askNext(
+          shard,
+          Lists.partition(byShard.get(shard), MAX_KEYS_PER_PIECE).iterator(),
+          found,
+          errors,
+          shards::done);
+    }
   }
 
   /** Answers with those of the keys that the lane has. */
@@ -124,15 +142,19 @@ public final class KeyConflicts {
     }
   }
 
-  private void askNext(Deque<Piece> left, List<Integer> found, Reply<List<Integer>> reply) {
-    if (left.isEmpty()) {
-      reply.ok(found.stream().sorted().toList());
+  private void askNext(
+      int shard,
+      Iterator<List<Item>> left,
+      List<Integer> found,
+      List<ApiError> errors,
+      Runnable done) {
+    if (!left.hasNext() || !errors.isEmpty()) {
+      done.run();
       return;
     }
-    Piece piece = left.removeFirst();
-    List<Item> items = piece.items();
+    List<Item> items = left.next();
     rpc.call(
-        piece.shard(),
+        shard,
         new Request.CompareKeys(
             items.stream().map(Item::key).toList(),
             items.stream().map(Item::digest).toList(),
@@ -141,8 +163,11 @@ public final class KeyConflicts {
         Response.Conflicts.class,
         conflicts -> {
           conflicts.places().forEach(place -> found.add(items.get(place).place()));
-          askNext(left, found, reply);
+          askNext(shard, left, found, errors, done);
         },
-        failure -> reply.fail(failure.toError()));
+        failure -> {
+          errors.add(failure.toError());
+          done.run();
+        });
   }
 }

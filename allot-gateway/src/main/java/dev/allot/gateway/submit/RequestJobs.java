@@ -169,7 +169,8 @@ public final class RequestJobs {
       JobEntry entry = entryOf(member.lane, task.job().name());
       Long item = task.itemInOrder();
       anyInOrder |= item != null && task.job().maxRunning() != null && !entry.tasks.isEmpty();
-      entry.tasks.put(members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task), item));
+      entry.tasks.put(
+          members.size(), new DeclaredTask(task.key(), digest.applyAsLong(task), item, null));
       entry.size = Math.max(entry.size, requireNonNullElse(asked.jobSize(), 0));
       entry.spareIds = Math.max(entry.spareIds, spareIdsOf(asked));
       entry.anyHeld |= task.job().sentHeld();
@@ -186,6 +187,27 @@ public final class RequestJobs {
   /** Whether a job has several tasks, whose order must be kept. */
   boolean anyInOrder() {
     return anyInOrder;
+  }
+
+  /**
+   * The places of the tasks. Each limited job's items go in order, in the places that they take.
+   */
+  List<Integer> sendingOrder() {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, members.size()).boxed().toList());
+    for (JobEntry entry : anyInOrder ? entries.values() : List.<JobEntry>of()) {
+      Map<Integer, Long> items = new TreeMap<>();
+      entry.tasks.forEach(
+          (place, task) -> {
+            if (task.item() != null && members.get(place).spec.job().maxRunning() != null) {
+              items.put(place, task.item());
+            }
+          });
+      Streams.forEachPair(
+          items.keySet().stream(),
+          items.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey),
+          order::set);
+    }
+    return order;
   }
 
   public void add(OpenPart part) {
@@ -615,6 +637,11 @@ public final class RequestJobs {
               wait.naming(),
               wait.done()));
     }
+    String line = member.spec.job().singleton();
+    if (line != null) {
+      after.add(
+          Dependency.on(JobRef.named(member.lane, line), WaitKind.TURN, 0, Naming.BY_ID, false));
+    }
     TaskSpec spec =
         !(member.meanings.isEmpty() && member.sources.isEmpty()) ? resolved(member) : member.spec;
     boolean lacked =
@@ -631,7 +658,7 @@ public final class RequestJobs {
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,
-        member.waitsAreOver,
+        member.waitsAreOver && line == null,
         invalid != null || opened == null ? invalid : opened.refusal(),
         member.entry == null ? null : member.entry.control.orNull(),
         !member.sources.isEmpty()
@@ -641,6 +668,7 @@ public final class RequestJobs {
         member.met.isEmpty() ? null : List.copyOf(member.met),
         null,
         lacked ? true : null,
+        null,
         null);
   }
 
@@ -714,6 +742,9 @@ public final class RequestJobs {
     JobEntry entry = members.get(place).entry;
     if (entry == null || answer.tally() == null) {
       return null;
+    }
+    if (answer.status() == Submission.Status.DUPLICATE) {
+      entry.tasks.computeIfPresent(place, (_, task) -> task.storedBy(answer.origin()));
     }
     entry.tallies.merge(shard, answer.tally(), JobTally::merge);
     return requireNonNull(entry.opened).id();

@@ -45,6 +45,11 @@ final class SerialPieces<P> {
     goOn(shard);
   }
 
+  /** Call it only while none is on its way, before the refused ones are sent again in order. */
+  void forgetFailures() {
+    failures.clear();
+  }
+
   private void goOn(int shard) {
     List<P> line = lines.get(shard);
     ApiError cause = failures.get(shard);

@@ -2,6 +2,8 @@ package dev.allot.gateway.submit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.OpenPart;
@@ -35,6 +37,7 @@ import dev.allot.view.PoolConfig;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,7 @@ public final class Submitter {
   private final RpcClient rpc;
   private final FreshViews fresh;
   private final SendLines lines;
+  private final SpareRoom spareRoom;
   private final Namesakes namesakes = new Namesakes();
 
   /** In units of cost. An array's request is small, so the bound on requests' bytes misses them. */
@@ -79,6 +83,7 @@ public final class Submitter {
     this.router = router;
     this.rpc = rpc;
     this.fresh = fresh;
+    spareRoom = new SpareRoom(rpc);
     lines = new SendLines(context.loop(), () -> router.view().poolConfig().lanes());
   }
 
@@ -130,6 +135,12 @@ public final class Submitter {
     private final Item[] items;
     private final Map<Integer, Piece> pieces = new LinkedHashMap<>();
     private final List<Item> toSearchFor = new ArrayList<>();
+    private final List<KeyConflicts.Item> elements = new ArrayList<>();
+
+    /** By lane and shard, how many tasks may wait there, as the lane's other shards have room. */
+    private final Table<Integer, Integer, Long> mostWaiting = HashBasedTable.create(0, 0);
+
+    private final Set<Integer> lanesCounted = new HashSet<>();
 
     private final SerialPieces<Piece> serial =
         new SerialPieces<>(
@@ -280,11 +291,41 @@ public final class Submitter {
                 new LaneKey(lane.id(), requireNonNull(spec.key())),
                 array == null ? NewTask.cost(spec) : array.cost());
         cost += items[next].cost();
+        if (array != null) {
+          elements.add(
+              new KeyConflicts.Item(
+                  next, items[next].laneKey(), array.digestOf(spec), spec.accountOrNone()));
+        }
       }
       if (next < tasks.size()) {
         int rest = next;
         later(() -> enter(rest));
-      } else if (tokenHolds(reply::fail)) {
+      } else if (elements.size() > 1) {
+        new KeyConflicts(rpc, fresh)
+            .compare(lanes, elements, Reply.of(this::openUnlessAnyOf, this::failUnsent));
+      } else {
+        open();
+      }
+    }
+
+    /** An array is answered as one task, so none of it may run if some is in conflict. */
+    private void openUnlessAnyOf(List<Integer> conflicts) {
+      if (conflicts.isEmpty()) {
+        step(this::open);
+        return;
+      }
+      String key = items[conflicts.getFirst()].key();
+      var error =
+          new ApiError(
+              ApiError.Code.CONFLICT,
+              "tasks[0].key: the lane has a different task, or another account's, under the key "
+                  + key);
+      lines.answered(window, tasks.size(), false);
+      reply.ok(List.of(new Submission(null, key, Submission.Status.CONFLICT, error)));
+    }
+
+    private void open() {
+      if (tokenHolds(reply::fail)) {
         jobs()
             .open(caller.visible(), router.view().shards().count(), this::begin, this::failUnsent);
       }
@@ -317,9 +358,7 @@ public final class Submitter {
         withdraw.accept(ofParts);
       } else if (tokenHolds(withdraw)) {
         Map<Boolean, List<Integer>> byWait =
-            IntStream.range(0, tasks.size())
-                .boxed()
-                .collect(Collectors.partitioningBy(jobs()::follows));
+            jobs().sendingOrder().stream().collect(Collectors.partitioningBy(jobs()::follows));
         followers = requireNonNull(byWait.get(true));
         send(requireNonNull(byWait.get(false)), 0);
       }
@@ -329,6 +368,7 @@ public final class Submitter {
     private void sendFollowers() {
       List<Integer> places = followers;
       followers = List.of();
+      lanesCounted.clear();
       List<Integer> unstored =
           IntStream.range(0, tasks.size())
               .filter(place -> answers[place] != null && answers[place].error() != null)
@@ -413,7 +453,10 @@ public final class Submitter {
           problem == null
               ? null
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
-      NewTask task = jobs().taskFor(place, shard, firstOrigin + place, invalid);
+      NewTask task =
+          jobs()
+              .taskFor(place, shard, firstOrigin + place, invalid)
+              .withMostWaiting(mostWaiting.get(items[place].laneKey().lane(), shard));
 
       Supplier<String> source =
           () -> Senders.sourceOf(task.spec().sender(), caller, router.view().poolConfig());
@@ -583,12 +626,51 @@ public final class Submitter {
 
     private void goOn(int answered) {
       unanswered -= answered;
+      if (unanswered != followers.size() || looksForRoom()) {
+        return;
+      }
       if (unanswered == 0) {
         List<Submission> all = Arrays.asList(answers);
         jobs().settle(all, () -> reply.ok(all));
-      } else if (unanswered == followers.size()) {
+      } else {
         later(this::sendFollowers);
       }
+    }
+
+    /** Takes up the next lane in which a shard has refused tasks as it had its part of them. */
+    private boolean looksForRoom() {
+      for (int place = 0; place < answers.length && router.view().level() >= 8; place++) {
+        ApiError error = answers[place] == null ? null : answers[place].error();
+        if (error != null && error.code() == ApiError.Code.LANE_FULL) {
+          Lane lane = lanes.get(items[place].laneKey().lane());
+          if (!lanesCounted.contains(lane.id())
+              && lane.shards().size() > 1
+              && error.message().equals(Admitted.whyFull(lane))) {
+            lanesCounted.add(lane.id());
+            spareRoom.find(lane, room -> later(() -> sendInto(room, lane, error)));
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    private void sendInto(SpareRoom.Room room, Lane lane, ApiError refusal) {
+      List<Integer> places = new ArrayList<>();
+      for (int place : jobs().sendingOrder()) {
+        if (answers[place] != null && refusal.equals(answers[place].error())) {
+          int shard = lane.shardOf(items[place].key());
+          Long most = room.takeOn(shard);
+          if (most != null) {
+            mostWaiting.put(lane.id(), shard, most);
+            places.add(place);
+          }
+        }
+      }
+      serial.forgetFailures();
+      unanswered += places.size();
+      lines.sent(window, places.size());
+      send(places, 0);
     }
   }
 
@@ -615,7 +697,8 @@ public final class Submitter {
     if (admitted.task() == null) {
 
       ApiError error =
-          Objects.equals(admitted.refusal(), Admitted.UNRECORDED.refusal())
+          admitted.status() == Submission.Status.UNKNOWN
+                  || Objects.equals(admitted.refusal(), Admitted.UNRECORDED.refusal())
               ? new ApiError(ApiError.Code.UNAVAILABLE, requireNonNull(admitted.refusal()))
               : task.refusalIfNew() != null
                   ? task.refusalIfNew()

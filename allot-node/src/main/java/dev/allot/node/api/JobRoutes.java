@@ -3,6 +3,7 @@ package dev.allot.node.api;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
@@ -26,7 +27,6 @@ import java.util.function.Function;
 
 /** Reading, changing, closing, cancelling and rerunning jobs. */
 final class JobRoutes {
-  private record JobName(String lane, String job) {}
 
   private JobRoutes() {}
 
@@ -81,13 +81,13 @@ final class JobRoutes {
   }
 
   private static CompletableFuture<ApiResponse> cancel(ApiRequest request) {
-    JobName name = request.json(JobName.class);
-    String lane = ApiRequest.required(name.lane(), "lane");
-    String job = ApiRequest.required(name.job(), "job");
+    JobCancel cancel = request.json(JobCancel.class);
+    ApiRequest.required(cancel.lane(), "lane");
+    ApiRequest.required(cancel.job(), "job");
     String revision = request.query(Revisions.PARAMETER);
     return list(
         Revisions.whileCallerWaits(request),
-        (api, reply) -> api.cancelJob(lane, job, revision, asOnlyPage(reply)));
+        (api, reply) -> api.cancelJob(cancel, revision, asOnlyPage(reply)));
   }
 
   private static CompletableFuture<ApiResponse> change(ApiRequest request) {

@@ -9,6 +9,7 @@ import dev.allot.api.Demand;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.Explanation;
 import dev.allot.api.Job;
+import dev.allot.api.JobCancel;
 import dev.allot.api.JobChange;
 import dev.allot.api.JobClose;
 import dev.allot.api.JobPage;
@@ -407,7 +408,9 @@ final class CannedPool implements PoolApi {
   }
 
   @Override
-  public void cancelJob(String lane, String job, String revision, Reply<List<Job>> reply) {
+  public void cancelJob(JobCancel cancel, String revision, Reply<List<Job>> reply) {
+    String lane = cancel.lane();
+    String job = cancel.job();
     revisions.add(String.valueOf(revision));
     jobs(lane, job, reply);
   }

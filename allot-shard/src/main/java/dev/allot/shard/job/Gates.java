@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.allot.api.Task;
+import dev.allot.env.Countdown;
+import dev.allot.env.Loop;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Retries;
 import dev.allot.shard.model.Dependency;
@@ -26,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +44,11 @@ public final class Gates {
   /** Starts the reason of a task that is cancelled for what became of another job. */
   public static final String WAS_TO_FOLLOW = "it was to run after ";
 
+  /** Well inside the time for which a gateway waits for a shard's answer. */
+  private static final long LINE_PATIENCE_MS = 1_000;
+
   private final ShardState state;
+  private final Loop loop;
   private final Parking parking;
   private final JobMail mail;
   private final Cancellations cancellations;
@@ -52,7 +60,9 @@ public final class Gates {
       Parking parking,
       JobMail mail,
       Cancellations cancellations,
-      ItemWaits items) {
+      ItemWaits items,
+      Loop loop) {
+    this.loop = loop;
     this.items = items;
     this.state = state;
     this.parking = parking;
@@ -83,7 +93,57 @@ public final class Gates {
   public void finished(TaskQueue queue) {
     if (queue.unfinished() == 0) {
       unfollow(queue);
+      leaveLineIfOver(queue);
     }
+  }
+
+  /** The wait for a singleton's turn, which is the last; null if there is none. */
+  public static @Nullable Dependency lineOf(List<Dependency> waits) {
+    return waits.isEmpty() || waits.getLast().kind() != WaitKind.TURN ? null : waits.getLast();
+  }
+
+  /** Says whether these singletons have their places, which a silent home leaves open. */
+  public void whenInLine(List<TaskRef> tasks, Consumer<Boolean> then) {
+    List<TaskQueue> queues =
+        tasks.stream()
+            .map(TaskRef::queue)
+            .distinct()
+            .map(state::findQueue)
+            .filter(Objects::nonNull)
+            .filter(queue -> !isOver(queue) && lineOf(queue.key().after()) != null)
+            .toList();
+    var unanswered = new AtomicBoolean(true);
+    Consumer<Boolean> answer =
+        inLine -> {
+          if (unanswered.getAndSet(false)) {
+            then.accept(inLine);
+          }
+        };
+    loop.afterMs(LINE_PATIENCE_MS, () -> answer.accept(false));
+    Countdown places = new Countdown(queues.size(), () -> answer.accept(true));
+    for (TaskQueue queue : queues) {
+      Dependency line = requireNonNull(lineOf(queue.key().after()));
+      mail.post(homeOf(line), question(queue.row(), line), places::done);
+    }
+  }
+
+  /** A task that was cancelled without its worker's word may still run. */
+  private static boolean isOver(TaskQueue queue) {
+    return queue.unfinished() == 0 && queue.stopping == 0;
+  }
+
+  public void leaveLineIfOver(TaskQueue queue) {
+    Dependency line = lineOf(queue.key().after());
+    if (line != null && isOver(queue)) {
+      leaveLine(question(queue.row(), line));
+    }
+  }
+
+  private void leaveLine(Letter.Follow asked) {
+    mail.post(
+        homeOf(asked.on()),
+        new Letter.LeaveLine(
+            asked.on().ref(), asked.follower().id(), asked.queue(), asked.tasks()));
   }
 
   /** Follows again for a page of the queues from this one on. Gives the next, or null. */
@@ -164,6 +224,11 @@ public final class Gates {
       return;
     }
     TaskQueue queue = state.findQueue(asked.queue());
+    if (asked.on().kind() == WaitKind.TURN
+        && (queue == null || isOver(queue) || !queue.job().equals(asked.follower()))) {
+      leaveLine(asked);
+      return;
+    }
     if (queue == null || !queue.awaitsJobs()) {
       return;
     }
@@ -314,6 +379,10 @@ public final class Gates {
         conditions.add(conditionOf(kind, names));
       }
     }
+    Dependency line = lineOf(awaitedBy(queue.row()));
+    if (line != null) {
+      conditions.add(conditionOf(WaitKind.TURN, List.of(line.job())));
+    }
     return "It starts once " + String.join(", and once ", conditions) + ".";
   }
 
@@ -322,6 +391,7 @@ public final class Gates {
     return switch (kind) {
       case SUCCESS -> "every task of " + String.join(" and of ", jobs) + " has succeeded";
       case EACH -> have + " been sent whole, and its own item there has succeeded";
+      case TURN -> "the earlier jobs with the singleton " + jobs.getFirst() + " have ended";
       case END, INPUT -> have + " ended, in any way";
       case FAILURE -> have + " ended and failed (and is skipped otherwise)";
     };
@@ -329,10 +399,17 @@ public final class Gates {
 
   private static Iterable<Dependency> followedBy(QueueRow queue) {
     List<JobRef> inputs = requireNonNullElse(queue.key().inputs(), List.of());
-    return Iterables.concat(awaitedBy(queue), Lists.transform(inputs, Dependency::onFilesOf));
+    return Iterables.concat(
+        Iterables.filter(awaitedBy(queue), on -> on.kind() != WaitKind.TURN),
+        Lists.transform(inputs, Dependency::onFilesOf));
   }
 
   private void follow(QueueRow queue) {
+    // It keeps its place while it runs.
+    Dependency line = lineOf(queue.key().after());
+    if (line != null) {
+      mail.post(homeOf(line), question(queue, line));
+    }
     for (Dependency on : followedBy(queue)) {
       mail.post(homeOf(on), question(queue, queue.key().withSiblingsOf(on)));
     }

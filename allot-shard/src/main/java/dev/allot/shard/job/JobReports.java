@@ -25,6 +25,7 @@ import dev.allot.task.TaskRef;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the homes of jobs how far this shard's tasks of them have got. */
@@ -117,7 +118,10 @@ public final class JobReports {
         tally.tasks() < question.tasksKnown() ? tally.asDamaged() : tally,
         question.sought().stream().anyMatch(DeclaredTask::wasImported)
             ? findImported(job, question.sought())
-            : question.sought().stream().filter(task -> has(job, task)).toList());
+            : question.sought().stream()
+                .map(task -> find(job, task))
+                .filter(Objects::nonNull)
+                .toList());
   }
 
   /**
@@ -163,11 +167,13 @@ public final class JobReports {
     }
   }
 
-  private boolean has(JobRef job, DeclaredTask task) {
+  private @Nullable DeclaredTask find(JobRef job, DeclaredTask task) {
     KeyRow known = batch.get(RowKeys.key(job.lane(), requireNonNull(task.key())), KeyRow.class);
     return known != null
-        && known.jobId() == job.id()
-        && (task.digest() == DeclaredTask.ANY_CONTENT || task.digest() == known.digest());
+            && known.jobId() == job.id()
+            && (task.digest() == DeclaredTask.ANY_CONTENT || task.digest() == known.digest())
+        ? task.storedBy(state.level >= 8 ? known.origin() : null)
+        : null;
   }
 
   private void report(JobRef job, JobTally tally, List<DeclaredTask> found) {

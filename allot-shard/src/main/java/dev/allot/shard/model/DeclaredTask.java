@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param key null if it can only come under another key, as its own belongs to a different task
  * @param digest of its content, or {@link #ANY_CONTENT}
  * @param item null unless later items wait for it, should its job have a limit
+ * @param origin if it was found to be stored, that of the try which stored it; see {@link NewTask}
  */
-public record DeclaredTask(@Nullable String key, long digest, @Since(7) @Nullable Long item) {
+public record DeclaredTask(
+    @Nullable String key,
+    long digest,
+    @Since(7) @Nullable Long item,
+    @Since(8) @Nullable Long origin) {
   public static final long ANY_CONTENT = 0;
 
   /** Starts the keys that peers and clients make up, and may draw anew after a refusal. */
@@ -25,7 +30,11 @@ public record DeclaredTask(@Nullable String key, long digest, @Since(7) @Nullabl
   private static final String TAKEN = MADE_UP + "\0";
 
   public DeclaredTask(@Nullable String key, long digest) {
-    this(key, digest, null);
+    this(key, digest, null, null);
+  }
+
+  public DeclaredTask storedBy(@Nullable Long firstTry) {
+    return new DeclaredTask(key, digest, item, firstTry);
   }
 
   /** Data format 4 declared a task that had no key by its digest alone. */

@@ -43,6 +43,8 @@ public sealed interface Letter {
       case SiblingLeft news -> news.expired.lane();
       case TellWatchers page -> page.lane;
       case Unpark unpark -> unpark.job.lane();
+      case LeaveLine leave -> leave.line.lane();
+      case NextInLine next -> next.line.lane();
       case AskItems asked -> asked.jobs.getFirst().lane();
       case Verdict verdict -> verdict.of.on.lane();
       case CensusReturn answer -> answer.of.job.lane();
@@ -157,4 +159,16 @@ public sealed interface Letter {
 
   /** To the home. */
   record CensusReturn(Census of, JobTally tally) implements Letter {}
+
+  /** To a line of singletons: the queue has ended, unless it has grown beyond this many tasks. */
+  @Since(8)
+  record LeaveLine(JobRef line, long jobId, long queue, long tasks) implements Letter {}
+
+  /** From the home of a line to itself: its first job may be due its turn. */
+  @Since(8)
+  record NextInLine(JobRef line, @Nullable Cursor from) implements Letter {
+    /** The first of that job's queues that is yet to be told. */
+    @Since(8)
+    public record Cursor(int shard, long queue) {}
+  }
 }

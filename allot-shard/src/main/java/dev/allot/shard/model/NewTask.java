@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param openDigest its digest before its secrets were sealed, which no new key changes
  * @param lacked true if its job's later items may be waiting for it
  * @param common set only in a list that is packed
+ * @param mostWaiting how many of its lane's tasks its shard may have with it, as others have room
  */
 @Value.Builder
 @Built
@@ -50,7 +51,8 @@ public record NewTask(
     @Since(6) @Nullable List<Dependency> met,
     @Since(6) @Nullable Long openDigest,
     @Since(7) @Nullable Boolean lacked,
-    @Since(7) @Nullable CommonRun common) {
+    @Since(7) @Nullable CommonRun common,
+    @Since(8) @Nullable Long mostWaiting) {
   private static final int CHARS_PER_UNIT = 1_024;
   private static final int WAITS_PER_UNIT = 32;
 
@@ -91,6 +93,10 @@ public record NewTask(
 
   public NewTask sealedAs(TaskSpec sealed, long digest) {
     return copy().spec(sealed).openDigest(digest).build();
+  }
+
+  public NewTask withMostWaiting(@Nullable Long most) {
+    return most == null ? this : copy().mostWaiting(most).build();
   }
 
   /** The same tasks, with each common part only once. */

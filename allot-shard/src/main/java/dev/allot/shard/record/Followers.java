@@ -14,6 +14,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.spec.WaitKind;
+import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ public final class Followers {
 
   public void receive(int shard, Letter.Unfollow unfollow) {
     JobRecord record = records.find(unfollow.job());
-    for (WaitKind kind : WaitKind.values()) {
+    for (WaitKind kind : EnumSet.complementOf(EnumSet.of(WaitKind.TURN))) {
       byte[] key = RowKeys.follower(unfollow.job(), shard, unfollow.queue(), kind);
       Follower known = batch.get(key, Follower.class);
       if (record != null && known != null && known.asked().tasks() <= unfollow.tasks()) {

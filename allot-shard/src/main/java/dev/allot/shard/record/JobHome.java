@@ -33,6 +33,7 @@ public final class JobHome {
   public final WaitGraph waits;
   public final Successors successors;
   public final Followers followers;
+  public final SingletonLines lines;
 
   private final ShardState state;
   private final ShardBatch batch;
@@ -63,6 +64,7 @@ public final class JobHome {
     registry = new Registry(state, batch, records, waits, checks);
     successors = new Successors(batch, records);
     followers = new Followers(state, batch, records, successors, mail);
+    lines = new SingletonLines(state, batch, records, mail);
     sweptAtAgeMs = state.ageMs;
   }
 

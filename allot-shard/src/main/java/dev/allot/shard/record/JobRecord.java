@@ -30,6 +30,9 @@ public final class JobRecord {
   /** Its row is written often. */
   static final int MOST_IMAGES = 16;
 
+  /** A shard ages by about this much at once. */
+  private static final long AGE_STEP_MS = 1_000;
+
   static final String GAINED_A_LANE =
       "which has gained a lane since; rerun this task to wait for all of it";
 
@@ -220,6 +223,16 @@ public final class JobRecord {
     if (images.size() < MOST_IMAGES) {
       images.putIfAbsent(name, digest);
     }
+  }
+
+  /** Of when a gateway read it. Its home does not age in an outage, so that counts as no time. */
+  public boolean wasSentWithin(long ms) {
+    return readAtAgeMs - sentAtAgeMs <= ms + AGE_STEP_MS;
+  }
+
+  /** Peers' dates differ, so it may have begun a little earlier. */
+  public boolean mayHaveBegunAfter(long dateMs) {
+    return createdAtMs != null && createdAtMs >= dateMs - JobRevision.DATE_SLACK_MS;
   }
 
   public boolean isSealed() {
@@ -497,7 +510,7 @@ public final class JobRecord {
     return switch (follower.on().kind()) {
       case SUCCESS -> new Letter.Verdict(follower, failure(), skipped(), endings);
       case FAILURE -> new Letter.Verdict(follower, null, state() == Job.State.SUCCEEDED, endings);
-      case END, EACH, INPUT -> new Letter.Verdict(follower, null, false, endings);
+      case END, EACH, INPUT, TURN -> new Letter.Verdict(follower, null, false, endings);
     };
   }
 
@@ -523,7 +536,7 @@ public final class JobRecord {
       case SUCCESS -> failure() != null || state() == Job.State.SUCCEEDED;
       case END, FAILURE -> over();
       case EACH -> whole() || state().ended();
-      case INPUT -> false;
+      case INPUT, TURN -> false;
     };
   }
 }

@@ -28,7 +28,7 @@ public record JobRevision(
   public static final long SENDING_SLACK_MS = 2_000;
 
   /** Two peers' dates differ by no more. */
-  private static final long DATE_SLACK_MS = 4_000;
+  static final long DATE_SLACK_MS = 4_000;
 
   /** {@code line} is the job, its rerun, that one's rerun and so on. It may be empty. */
   public static JobRevision of(List<JobRecord> line) {

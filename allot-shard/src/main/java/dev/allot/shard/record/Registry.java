@@ -7,8 +7,12 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.math.LongMath;
 import dev.allot.api.ApiError;
 import dev.allot.api.OpenPart;
 import dev.allot.shard.model.DeclaredTask;
@@ -17,8 +21,10 @@ import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.task.Reruns;
+import dev.allot.task.TaskRules;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -414,9 +420,13 @@ public final class Registry {
     record.sealed |= sealers.remove(new Entry(request, outcome.job())) && keepsGap;
     List<Long> searched = searchedBy(record, gap == null ? null : request);
     List<DeclaredTask> lacking = new ArrayList<>();
+    // A task that has left this gap has had its chance to stand for another.
+    Set<String> own = new HashSet<>();
     if (gap != null) {
       Set<String> taken = keysOf(outcome.conflicts());
-      records.gaps.tasksOf(record, request).stream()
+      List<DeclaredTask> declared = records.gaps.tasksOf(record, request);
+      own.addAll(keysOf(declared));
+      declared.stream()
           .filter(task -> !arrived.contains(task.firstKey()) && !taken.contains(task.firstKey()))
           .forEach(lacking::add);
       boolean onlyResends = lacking.isEmpty() && taken.isEmpty() && outcome.accepted().isEmpty();
@@ -434,7 +444,9 @@ public final class Registry {
     strikeOff(
         record,
         Sets.union(arrived, keysOf(kept)),
-        Iterables.concat(outcome.accepted(), kept),
+        outcome.duplicates(),
+        Iterables.concat(
+            Iterables.filter(outcome.accepted(), task -> own.contains(task.firstKey())), kept),
         searched,
         listed);
     if (!record.parts.owedDigests.isEmpty()) {
@@ -479,11 +491,13 @@ public final class Registry {
   /**
    * Takes tasks out of the gaps: by key, and by content for those that have no other name. Every
    * try at such a task may have left a gap, so one that was {@code sent} leaves them all. It adds
-   * to {@code listed} those of the keys that the gaps had.
+   * to {@code listed} those of the keys that the gaps had. {@code older} are those of the keys'
+   * tasks that were stored before.
    */
   private void strikeOff(
       JobRecord record,
       Set<String> keys,
+      List<DeclaredTask> older,
       Iterable<DeclaredTask> sent,
       List<Long> searched,
       Set<String> listed) {
@@ -491,10 +505,26 @@ public final class Registry {
       return;
     }
     Map<Long, List<DeclaredTask>> found = gapsWith(record, keys, searched);
-    Streams.stream(Iterables.concat(found.values()))
-        .map(DeclaredTask::firstKey)
-        .filter(keys::contains)
-        .forEach(listed::add);
+
+    Map<String, Long> firstListedIn = new HashMap<>();
+    found.forEach(
+        (request, tasks) ->
+            Sets.intersection(keysOf(tasks), keys)
+                .forEach(key -> firstListedIn.putIfAbsent(key, request)));
+    listed.addAll(firstListedIn.keySet());
+    // A request that was never settled may have listed tasks that the job had long had.
+    RangeSet<Long> unsettled = TreeRangeSet.create();
+    searched.stream()
+        .filter(request -> !requireNonNull(record.gaps.get(request)).stage().settled())
+        .forEach(
+            request ->
+                unsettled.add(
+                    Range.closed(
+                        request, LongMath.saturatedAdd(request, TaskRules.MAX_TASKS_PER_CALL))));
+    Set<String> counted =
+        keysOf(
+            Iterables.filter(
+                older, task -> task.origin() != null && !unsettled.contains(task.origin())));
     Multiset<Long> later = HashMultiset.create();
     Streams.stream(sent)
         .filter(task -> !task.isRetry() && !listed.contains(task.firstKey()))
@@ -505,7 +535,7 @@ public final class Registry {
       if (tasks == null && records.gaps.mayList(record, request, contents)) {
         tasks = records.gaps.tasksOf(record, request);
       }
-      if (tasks != null && strikeOffOne(record, request, tasks, keys, later)) {
+      if (tasks != null && strikeOffOne(record, request, tasks, firstListedIn, counted, later)) {
         contents = GapRows.sought(List.of(), later.elementSet());
       }
     }
@@ -516,16 +546,23 @@ public final class Registry {
       JobRecord record,
       long request,
       List<DeclaredTask> tasks,
-      Set<String> keys,
+      Map<String, Long> firstListedIn,
+      Set<String> counted,
       Multiset<Long> later) {
     RecordRow.Gap gap = requireNonNull(record.gaps.get(request));
     int kinds = later.elementSet().size();
     Multiset<Long> met = HashMultiset.create();
     List<DeclaredTask> rest = new ArrayList<>();
-    List<Long> arrived = new ArrayList<>();
+    int arrived = 0;
+    List<Long> firstTries = new ArrayList<>();
     for (DeclaredTask task : tasks) {
-      if (keys.contains(task.firstKey())) {
-        arrived.add(task.digest());
+      Long first = firstListedIn.get(task.firstKey());
+      if (first != null) {
+        arrived++;
+        // The resend of an earlier gap's task stands for that one, and not also for its twin.
+        if (first == request && !counted.contains(task.firstKey())) {
+          firstTries.add(task.digest());
+        }
       } else if (!task.knownByContent()
           || met.add(task.digest(), 1) >= later.count(task.digest())) {
         rest.add(task);
@@ -533,9 +570,9 @@ public final class Registry {
     }
     // A request that was never settled has not struck off its own earlier tries.
     if (!gap.stage().settled()) {
-      later.addAll(arrived);
+      later.addAll(firstTries);
       // What has come again under other keys may be stored twice.
-      if (rest.size() + arrived.size() < tasks.size()) {
+      if (rest.size() + arrived < tasks.size()) {
         records.recount(record);
       }
     }
@@ -595,8 +632,15 @@ public final class Registry {
     if (record != null) {
       record.count(shard, report.tally());
       record.doubt(report.found().size());
-      strikeOff(
-          record, keysOf(report.found()), List.of(), searchedBy(record, null), new HashSet<>());
+      // The settlement of a request under way must still see that these are resends.
+      Set<String> keys = keysOf(report.found());
+      List<Long> searched = searchedBy(record, null);
+      List<Long> underWay =
+          List.copyOf(Sets.difference(record.gaps.keySet(), Set.copyOf(searched)));
+      if (!keys.isEmpty()) {
+        gapsWith(record, keys, underWay).values().forEach(tasks -> keys.removeAll(keysOf(tasks)));
+      }
+      strikeOff(record, keys, report.found(), List.of(), searched, new HashSet<>());
       records.save(record);
     }
     return record;

@@ -1,6 +1,7 @@
 package dev.allot.shard.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
@@ -61,7 +62,13 @@ public final class ShardBacklog {
     KeyRow known = batch.get(keyRow, KeyRow.class);
     if (known != null) {
       Submission.Status status = statusOfRepeat(known, digest, task);
-      return new Admitted(status, known.task(), null, known.jobId(), null);
+      return new Admitted(
+          status,
+          known.task(),
+          null,
+          known.jobId(),
+          null,
+          state.level >= 8 ? known.origin() : null);
     }
     Lane lane = state.lanes.get(task.lane());
     if (lane.open() && lane.shardOf(spec.key()) != state.shard) {
@@ -84,7 +91,7 @@ public final class ShardBacklog {
         keyRow, new KeyRow(ref, digest, task.origin(), spec.accountOrNone(), 0, task.jobId()));
     state.changed(queue);
     state.acceptedInTerm++;
-    return new Admitted(Submission.Status.ACCEPTED, ref, null, task.jobId(), null);
+    return new Admitted(Submission.Status.ACCEPTED, ref, null, task.jobId(), null, null);
   }
 
   private @Nullable TaskQueue queueFor(QueueKey key, TaskSpec spec) {
@@ -176,6 +183,9 @@ public final class ShardBacklog {
     if (control.closed() != null) {
       return "job " + key.job() + " was cancelled, and takes no new task";
     }
+    if (state.lanePart(key.lane()).waiting().waitingTasks() >= mostWaiting(lane, task)) {
+      return mustMakeRoom(task, key.job()) ? null : Admitted.whyFull(lane);
+    }
     String limit = limitReached(lane, key);
     if (limit == null && queue == null && control.maxRunningOf(key) > 0 && hasTooManyQueues(key)) {
       limit =
@@ -185,6 +195,13 @@ public final class ShardBacklog {
     return limit == null || mustMakeRoom(task, key.job())
         ? null
         : "lane " + lane.path() + " is at its limit of " + limit;
+  }
+
+  /** Below level 8 no gateway looks for room, so a shard with no part would never take its keys. */
+  private long mostWaiting(Lane lane, NewTask task) {
+    return Math.max(
+        lane.maxWaitingOn(state.shard),
+        requireNonNullElse(task.mostWaiting(), state.level < 8 ? 1L : 0L));
   }
 
   /** A lane that is full of tasks that wait for a job, or an item, must still take that. */
@@ -202,9 +219,7 @@ public final class ShardBacklog {
 
   private @Nullable String limitReached(Lane lane, QueueKey key) {
     LaneQueues queues = state.lanePart(key.lane()).waiting();
-    if (queues.waitingTasks() >= lane.maxWaitingOn(state.shard)) {
-      return lane.maxWaiting() + " waiting tasks";
-    }
+
     long maxBytes =
         Math.max(
             LEAST_WAITING_BYTES,

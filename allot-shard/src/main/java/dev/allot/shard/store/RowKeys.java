@@ -40,6 +40,7 @@ public final class RowKeys {
   private static final byte LANE_MAIL = 'Y';
   private static final byte BEGIN_TIME = 'b';
   private static final byte PARKED_COUNTS = 'c';
+  private static final byte LINE = 'f';
   private static final byte JOB_INDEX_MARK = 'g';
   private static final byte CONTROL = 'h';
   private static final byte JOB_INDEX = 'i';
@@ -52,7 +53,9 @@ public final class RowKeys {
   private static final byte COMMON_PART_USES = 'o';
   private static final byte CLOSED_PART = 'p';
   private static final byte PARKED = 'q';
+  private static final byte PLACE_IN_LINE = 'r';
   private static final byte SUCCESSOR = 's';
+  private static final byte QUEUE_IN_LINE = 't';
   private static final byte WAITS = 'u';
   private static final byte RESTORE_CHECKS = 'v';
   private static final byte WATCHERS = 'w';
@@ -309,6 +312,25 @@ public final class RowKeys {
   @Since(7)
   public static boolean isOfKeptResults(byte[] row) {
     return row[0] == KEPT_RESULTS;
+  }
+
+  @Since(8)
+  public static byte[] line(JobRef line) {
+    return ofJob(LINE, line);
+  }
+
+  @Since(8)
+  public static byte[] placeInLine(JobRef line, long jobId) {
+    return Bytes.concat(ofJob(PLACE_IN_LINE, line), Longs.toByteArray(jobId));
+  }
+
+  @Since(8)
+  public static byte[] queueInLine(JobRef line, long place, int shard, long queue) {
+    return Bytes.concat(
+        ofJob(QUEUE_IN_LINE, line),
+        Longs.toByteArray(place),
+        Ints.toByteArray(shard),
+        Longs.toByteArray(queue));
   }
 
   public static byte[] control(JobRef job) {

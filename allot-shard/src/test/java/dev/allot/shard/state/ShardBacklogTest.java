@@ -256,6 +256,7 @@ class ShardBacklogTest {
         null,
         null,
         null,
+        null,
         null);
   }
 

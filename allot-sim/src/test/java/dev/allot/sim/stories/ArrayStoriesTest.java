@@ -116,13 +116,14 @@ class ArrayStoriesTest {
   }
 
   @Test
-  void anArrayThatIsPartlyStoredIsNotCalledAConflict() {
+  void nothingOfAnArrayIsStoredIfSomeOfItIsInConflict() {
     send(TASK, "1-3");
 
     Submission answer = send(TASK.toBuilder().script("#!/bin/sh").build(), "1-6");
 
-    assertThat(answer.status()).isEqualTo(Submission.Status.UNKNOWN);
-    assertThat(answer.error()).asString().contains("CONFLICT", "3 other elements are stored");
+    assertThat(answer.status()).isEqualTo(Submission.Status.CONFLICT);
+    assertThat(stage.jobs("j")).map(Job::waiting).containsExactly(3L);
+    assertThat(stage.jobs("j")).map(Job::missing).containsExactly(0L);
   }
 
   @Test

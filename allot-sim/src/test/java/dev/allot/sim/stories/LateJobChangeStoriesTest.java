@@ -41,7 +41,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A peer stalls in a call about a job. Its caller repeats that elsewhere, and goes on. */
 class LateJobChangeStoriesTest {
@@ -117,9 +116,6 @@ class LateJobChangeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the API does not demand a revision, and nothing else dates a call",
-      withExceptions = AssertionError.class)
   void andOneThatNamesNoRevision() {
     assertThat(leftOfARerunAfterALateCancel(Request.FindJobs.class, Precondition.NONE, null))
         .isEqualTo(20);

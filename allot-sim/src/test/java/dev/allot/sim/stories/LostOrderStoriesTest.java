@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
 import dev.allot.api.TaskRequest;
 import dev.allot.testkit.Machine;
@@ -43,6 +44,20 @@ class LostOrderStoriesTest {
                 item -> Stream.of(STEP.withKey(String.valueOf(item.key()).replace(':', '-')), item))
             .toList());
     assertAllRunInOrder();
+  }
+
+  @Test
+  void aRequestMayHaveItsItemsInAnyOrder() {
+    stage.submit(
+        IntStream.range(0, 400)
+            .mapToObj(item -> STEP.toBuilder().key("j:" + (400 - item)).sleepMs(1L).build())
+            .toList());
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.runs(_ -> true))
+        .map(run -> Task.itemOf("j", run.request().key(), null))
+        .hasSize(400)
+        .isSorted();
   }
 
   @Test

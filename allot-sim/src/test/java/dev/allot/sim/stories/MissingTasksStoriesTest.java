@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -361,6 +362,34 @@ class MissingTasksStoriesTest {
     stage.world.runForMs(20_000);
 
     assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(missing - wide.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_000, 30_000})
+  void norDoesOneThatIsFoundBeforeItsSettlement(long settlementsLostMs) {
+    stage.submit(List.of(inJob("a", "yesterday").withKey("taken")));
+    List<TaskRequest> twins = IntStream.range(0, 20).mapToObj(i -> OTHER.withKey("f" + i)).toList();
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, true, 4, null, 4L), "b", lane(1)));
+    stage.world.runForMs(1_000);
+    stage.send(Stream.concat(twins.stream(), Stream.of(OTHER.withKey("taken"))).toList());
+    stage.forceLanes(Map.of("a", lane(1), "b", lane(1)));
+    stage.world.runForMs(3_500);
+    long missing = stage.jobs("frames").getFirst().missing();
+    long lacked = twins.size() - stage.jobs("frames").getFirst().total();
+    LaneTree lanes = stage.view().poolConfig().lanes();
+    SimulatedHost door =
+        stage
+            .replicas(JobRef.named(requireNonNull(lanes.leaf("a")), "frames").homeIn(lanes))
+            .getLast();
+
+    stage.world.network().lose(sent -> sent.body().toString().contains("SettleJobs"));
+    stage.<List<Submission>>call(door, (api, reply) -> api.submit(twins, reply));
+    stage.world.runForMs(settlementsLostMs);
+    stage.world.network().heal();
+    stage.world.runForMs(30_000);
+
+    assertThat(missing).isGreaterThan(lacked);
+    assertThat(stage.jobs("frames")).map(Job::missing).containsExactly(missing - lacked);
   }
 
   @Test

@@ -198,6 +198,7 @@ class QuarantineStoriesTest {
                     null,
                     null,
                     null,
+                    null,
                     null)));
 
     for (int shard = 0; shard < 4; shard++) {

@@ -63,6 +63,9 @@ final class StoredFields {
           Map.entry("6f", "shard.queue.CommonParts$Uses"),
           Map.entry("71", "shard.model.QueueRow"),
           Map.entry("73", "shard.record.Successors$Successor"),
+          Map.entry("66", "shard.record.SingletonLines$Head"),
+          Map.entry("72", "shard.record.SingletonLines$Place"),
+          Map.entry("74", "shard.record.SingletonLines$Waiter"),
           Map.entry("77", "shard.job.ItemWatches$Watchers"),
           Map.entry("76", "shard.record.RestoreChecks$Mark"),
           Map.entry("78", "shard.backup.ShardLoader$Progress"),
@@ -80,7 +83,9 @@ final class StoredFields {
    * JobRowFormatTest} pins.
    */
   private static final Set<String> UNSAMPLED =
-      Set.of("47", "58", "77", "4d", "59", "62", "68", "63", "6a", "6c", "71", "76", "78");
+      Set.of(
+          "47", "58", "77", "4d", "59", "62", "68", "63", "6a", "6c", "71", "76", "78", "66", "72",
+          "74");
 
   private static final int SHARD_DIGITS = 4;
 

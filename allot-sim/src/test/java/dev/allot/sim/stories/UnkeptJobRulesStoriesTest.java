@@ -28,9 +28,6 @@ class UnkeptJobRulesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "caller-5: a rerun copies each request as it was first sent",
-      withExceptions = AssertionError.class)
   void aRerunKeepsTheLimitsThatWereSetOnItsJob() {
     Stage stage = open();
     stage.submit(4, sleep("j", 4_000).timeLimitMs(2_000L).build());
@@ -60,9 +57,6 @@ class UnkeptJobRulesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "brink-5: each of a lane's shards has a fixed part of the limit",
-      withExceptions = AssertionError.class)
   void aLaneTakesAsManyTasksAsMayWait() {
     Lanes.Node limited = new Lanes.Node(1, null, true, null, null, 100L);
     Stage stage = new Stage(4, Map.of("a", limited), peers(3, 4));

@@ -16,6 +16,8 @@ public enum SlurmTag {
   GRES,
   FEATURES,
   DEPENDENCY,
+  /** Only a job that stands in its lane's line of singletons has it. */
+  IN_LINE,
   COMMENT,
   COMMAND,
   FOLDER,

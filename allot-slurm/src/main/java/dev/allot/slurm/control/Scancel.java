@@ -2,9 +2,8 @@ package dev.allot.slurm.control;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
-import dev.allot.api.Task;
+import dev.allot.api.JobCancel;
 import dev.allot.api.TaskSignal;
-import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.common.SlurmCaller;
 import dev.allot.slurm.common.SlurmCluster;
 import dev.allot.slurm.common.SlurmError;
@@ -25,10 +24,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Cancels or signals jobs. */
 public final class Scancel implements SlurmProgram {
@@ -118,61 +117,26 @@ public final class Scancel implements SlurmProgram {
       return forEach(
           ids, id -> pool.record(id.job()).ifPresent(job -> cancelJob(job.lane(), job.job())));
     }
-    if (!statesIn(options).equals(Set.of(SlurmState.PENDING))) {
-      return cancel(options, ids, whole, pool);
-    }
-    List<SlurmJob> waiting = find(options, ids, pool.folding(true));
-    List<SlurmJobId> meant =
-        ids.isEmpty()
-            ? waiting.stream().map(job -> new SlurmJobId(job.job(), Set.of())).distinct().toList()
-            : ids;
-    return waiting.isEmpty()
-        ? 0
-        : holding(waiting, pool, () -> cancel(options, meant, whole, pool));
-  }
-
-  /** A cancel also ends what has started since it was listed, so nothing may start meanwhile. */
-  private int holding(List<SlurmJob> waiting, SlurmJobs pool, IntSupplier work) {
-    Queue<Job> held = new ConcurrentLinkedQueue<>();
-    IntSupplier release =
-        () -> forEach(List.copyOf(held), job -> caller.client().releaseJob(job.lane(), job.job()));
-    var onSignal =
-        new Thread(
-            () -> {
-              var _ = release.getAsInt();
-            });
-    CallingProcess.current().addExitHook(onSignal);
-    int exitCode = 0;
-    try {
-      exitCode =
-          forEach(
-              waiting.stream().map(SlurmJob::job).distinct().toList(),
-              id ->
-                  pool.record(id)
-                      .filter(job -> job.held() == 0)
-                      .ifPresent(
-                          job -> {
-                            held.add(job);
-                            var _ = caller.client().holdJob(job.lane(), job.job());
-                          }));
-      exitCode = exitCode == 0 ? work.getAsInt() : exitCode;
-    } finally {
-      exitCode = Math.max(exitCode, release.getAsInt());
-      var _ = CallingProcess.current().removeExitHook(onSignal);
-    }
-    return exitCode;
+    return cancel(options, ids, whole, pool);
   }
 
   private int cancel(SlurmOptions options, List<SlurmJobId> ids, Set<Long> whole, SlurmJobs pool) {
-    // These two tell an array's elements apart. Otherwise one call cancels them all.
-    boolean byElement = options.has("state") || options.has("nodelist");
+    boolean onlyWaiting = statesIn(options).equals(Set.of(SlurmState.PENDING));
+    // These two tell an array's elements apart, as the pool does for those that wait. Otherwise one
+    // call cancels them all.
+    boolean byElement = (options.has("state") && !onlyWaiting) || options.has("nodelist");
     Predicate<SlurmJob> withItsJob =
         job -> !byElement && job.isFromSlurm() && (ids.isEmpty() || whole.contains(job.job()));
-    boolean onlyWaiting = !statesIn(options).contains(SlurmState.RUNNING);
+
     Set<Long> seen = new HashSet<>();
     List<SlurmJob> found = find(options, ids, pool.folding(!byElement));
     if (found.stream().anyMatch(job -> job.indexes().size() > 1 && !withItsJob.test(job))) {
       found = find(options, ids, pool.folding(false));
+    }
+    if (onlyWaiting) {
+      return forEach(
+          List.copyOf(found.stream().collect(Collectors.groupingBy(SlurmJob::job)).values()),
+          waiting -> cancelWaiting(waiting, withItsJob));
     }
     List<SlurmJob> targets =
         found.stream()
@@ -185,15 +149,28 @@ public final class Scancel implements SlurmProgram {
         job -> {
           if (withItsJob.test(job)) {
             cancelJob(job.lane(), job.poolName());
-          } else if (!onlyWaiting || stillWaits(job)) {
+          } else {
             var _ = caller.client().cancel(job.task());
           }
         });
   }
 
-  /** Another scancel may have released the job since it was listed. */
-  private boolean stillWaits(SlurmJob job) {
-    return caller.client().task(job.task()).state() == Task.State.WAITING;
+  /** The pool spares any that have started since they were listed. */
+  private void cancelWaiting(List<SlurmJob> ofOneJob, Predicate<SlurmJob> withItsJob) {
+    SlurmJob first = ofOneJob.getFirst();
+    Consumer<@Nullable List<String>> cancel =
+        tasks -> {
+          var _ =
+              caller.client().cancelJob(new JobCancel(first.lane(), first.poolName(), true, tasks));
+        };
+    if (withItsJob.test(first)) {
+      cancel.accept(null);
+    } else {
+      ofOneJob.stream()
+          .map(SlurmJob::task)
+          .gather(Gatherers.windowFixed(JobCancel.MOST_TASKS))
+          .forEach(cancel);
+    }
   }
 
   /** Unlike squeue's, these filters take no lists, and a repeated one replaces the earlier. */

@@ -19,7 +19,7 @@ final class DependencyOption {
   private final Map<String, List<String>> jobsByKind = new HashMap<>();
   private @Nullable Long element;
 
-  /** {@code namesakes} gives the jobs that {@code singleton} waits for. */
+  /** {@code namesakes} gives the jobs that {@code singleton} waits for by their ids. */
   DependencyOption(String text, boolean array, Supplier<List<Long>> namesakes, SlurmJobs pool) {
     this.array = array;
     if (text.contains("?")) {

@@ -1,7 +1,6 @@
 package dev.allot.slurm.submit;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -10,11 +9,13 @@ import dev.allot.api.TaskRequest;
 import dev.allot.client.AllotClient;
 import dev.allot.client.process.CallingProcess;
 import dev.allot.slurm.common.SlurmCaller;
+import dev.allot.slurm.common.SlurmTag;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -28,13 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class SlurmSender {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration WAIT_FOR_SENDING = Duration.ofSeconds(30);
-  private static final int MOST_DOUBLINGS = 7;
 
   private final SlurmCaller caller;
   private final String command;
   private final Consumer<String> warn;
   private final List<Long> indexes;
-  private final @Nullable Supplier<List<Long>> namesakes;
 
   /** A task of the job that the pool may have. */
   private volatile @Nullable TaskRequest inPool;
@@ -44,25 +43,15 @@ final class SlurmSender {
 
   record Sent(List<TaskRequest> tasks, Submission first) {}
 
-  /**
-   * @param namesakes lists the unfinished jobs with which a singleton must not run
-   */
-  SlurmSender(
-      SlurmCaller caller,
-      String command,
-      List<Long> indexes,
-      Consumer<String> warn,
-      @Nullable Supplier<List<Long>> namesakes) {
+  SlurmSender(SlurmCaller caller, String command, List<Long> indexes, Consumer<String> warn) {
     this.warn = warn;
     this.caller = caller;
     this.command = command;
     this.indexes = indexes;
-    this.namesakes = namesakes;
   }
 
   Sent send(Supplier<List<TaskRequest>> tasks) {
-    return cancellingIfStopped(
-        () -> namesakes == null ? storeWhole(tasks.get()) : storeInTurn(tasks, namesakes));
+    return cancellingIfStopped(() -> storeWhole(tasks.get()));
   }
 
   /** Cancels the job if the work throws, or this process is told to end meanwhile. */
@@ -79,48 +68,18 @@ final class SlurmSender {
     }
   }
 
-  /**
-   * Stores the job held, and looks for namesakes again. Of two calls that overlap, at least one
-   * then sees the other's job, and gives way: it cancels its own, and sends one that waits.
-   */
-  private Sent storeInTurn(Supplier<List<TaskRequest>> job, Supplier<List<Long>> namesakes) {
-    for (int tries = 0; ; tries++) {
-      List<TaskRequest> tasks = job.get();
-      TaskRequest task = tasks.getFirst();
-      String name = requireNonNull(task.job());
-      Sent sent = storeHeld(tasks);
-      List<String> awaited = requireNonNullElse(task.afterAny(), List.of());
-      if (persistently(namesakes).stream()
-          .allMatch(id -> id.equals(sent.first().jobId()) || awaited.contains("id:" + id))) {
-        releaseUnlessHeld(task);
-        return sent;
-      }
-      var _ = persistently(() -> caller.client().cancelJob(task.lane(), name));
-      inPool = null;
-      LockSupport.parkNanos(
-          ThreadLocalRandom.current().nextLong(PAUSE.toNanos() << Math.min(tries, MOST_DOUBLINGS)));
-    }
-  }
-
   /** No element starts before the pool has them all, as a cancel would miss those still unsent. */
   private Sent storeWhole(List<TaskRequest> tasks) {
     if (indexes.size() <= AllotClient.ELEMENTS_PER_REQUEST) {
       return store(tasks);
     }
-    Sent sent = storeHeld(tasks);
-    releaseUnlessHeld(tasks.getFirst());
-    return sent;
-  }
-
-  private Sent storeHeld(List<TaskRequest> tasks) {
-    return store(tasks.stream().map(each -> each.toBuilder().hold(true).build()).toList());
-  }
-
-  private void releaseUnlessHeld(TaskRequest asked) {
+    Sent sent = store(tasks.stream().map(each -> each.toBuilder().hold(true).build()).toList());
+    TaskRequest asked = tasks.getFirst();
     if (!stopped && !Boolean.TRUE.equals(asked.hold())) {
       String name = requireNonNull(asked.job());
       var _ = persistently(() -> caller.client().releaseJob(asked.lane(), name));
     }
+    return sent;
   }
 
   private List<Submission> submit(List<TaskRequest> tasks) {
@@ -201,6 +160,16 @@ final class SlurmSender {
               + refusal.replaceAll(".*notify_(to|on): |; the fields here.*", ""));
       return tasks.stream()
           .map(task -> task.toBuilder().notifyTo(null).notifyOn(null).build())
+          .toList();
+    }
+    if (tasks.getFirst().singleton() != null
+        && refusal.matches("(?s).*singleton\\b.*(needs level|the fields here).*")) {
+      // No job is in a line yet, so it names them all.
+      warn.accept("singletons that are sent at once can overlap until `allot upgrade finish`");
+      Map<String, String> tags = new TreeMap<>(requireNonNull(tasks.getFirst().tags()));
+      tags.remove(SlurmTag.IN_LINE.key());
+      return tasks.stream()
+          .map(task -> task.toBuilder().singleton(null).tags(tags).build())
           .toList();
     }
     return tasks;

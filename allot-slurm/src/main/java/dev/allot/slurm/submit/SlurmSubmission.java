@@ -1,5 +1,6 @@
 package dev.allot.slurm.submit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -106,6 +108,11 @@ final class SlurmSubmission {
             caller, array.isEmpty() ? "" : ElementIds.inShell(ids), variables.remove("TMPDIR"));
     setVariables(lane, nodes);
     setTags(folder, nodes);
+    boolean singleton =
+        SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
+    if (singleton) {
+      tag(SlurmTag.IN_LINE, "");
+    }
     // With no limit of its own, it is shown with the one at which its lane will stop it.
     SlurmCluster.timeLimitOf(lane, lanes)
         .filter(_ -> minutes == 0)
@@ -127,6 +134,7 @@ final class SlurmSubmission {
             .hosts(nodes.hosts().isEmpty() ? null : List.copyOf(nodes.hosts()))
             .excludeHosts(nodes.excluded().isEmpty() ? null : List.copyOf(nodes.excluded()))
             .surviveOom(true)
+            .singleton(singleton ? lineName() : null)
             .timeLimitMs(minutes == 0 ? null : 60_000 * minutes)
             .graceMs(GRACE_MS)
             .killLeftovers(true)
@@ -145,7 +153,7 @@ final class SlurmSubmission {
       new DependencyOption(
               options.value("dependency").orElse(""),
               options.has("array"),
-              this::namesakes,
+              () -> namesakes(lane),
               new SlurmJobs(caller.client()))
           .applyTo(task);
       String job = poolName();
@@ -183,9 +191,7 @@ final class SlurmSubmission {
   }
 
   SlurmSender sender(String command) {
-    boolean singleton =
-        SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
-    return new SlurmSender(caller, command, indexes(), warn, singleton ? this::namesakes : null);
+    return new SlurmSender(caller, command, indexes(), warn);
   }
 
   /** Slurm's names may repeat, and a name in the pool is one job. */
@@ -341,7 +347,13 @@ final class SlurmSubmission {
     }
   }
 
-  private List<Long> namesakes() {
+  /** A job's name may be longer than a line's, and have any character. */
+  private String lineName() {
+    return "slurm-" + UUID.nameUUIDFromBytes((caller.user() + "\0" + name).getBytes(UTF_8));
+  }
+
+  /** The unfinished jobs of its name and user, but for those that are before it in its line. */
+  private List<Long> namesakes(String lane) {
     return new SlurmJobs(caller.client(), List.of(caller.user()))
             .folding(true)
             .inStates(
@@ -349,6 +361,8 @@ final class SlurmSubmission {
                 0,
                 job -> job.name().equals(name) && job.user().equals(caller.user()))
             .stream()
+            .filter(
+                job -> !(job.lane().equals(lane) && job.tags().containsKey(SlurmTag.IN_LINE.key())))
             .map(SlurmJob::job)
             .distinct()
             .toList();
