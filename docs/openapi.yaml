@@ -38,6 +38,10 @@ paths:
           in: query
           description: Lets one task stand for other waiting items of its job. The page's `folded` names them.
           schema: {type: boolean, default: false}
+        - name: brief
+          in: query
+          description: Lets results come without their `request`, which may be large.
+          schema: {type: boolean, default: false}
         - name: host
           in: query
           description: Only tasks that run on this machine, or got their result from it.
@@ -324,6 +328,8 @@ paths:
               properties:
                 lane: {type: string}
                 job: {type: string}
+                only_waiting: {type: boolean, default: false, description: "Spares the tasks that have started, and leaves the job open. The answer comes once none of the others waits."}
+                tasks: {type: array, items: {type: string}, description: "With `only_waiting`, the ids of up to 10,000 of its tasks, which alone are meant."}
       responses:
         "200": {$ref: "#/components/responses/Jobs"}
         default: {$ref: "#/components/responses/Failure"}
@@ -1572,6 +1578,7 @@ components:
         hold: {type: boolean, default: false, description: "It waits until its job is released. It is not compared in a resend."}
         begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
         max_running: {type: integer, description: The most tasks of its job that run at once. They start in the order of their items.}
+        singleton: {type: string, description: "It starts once the lane's earlier jobs with this same text have ended. It needs a `job`."}
         spare_ids: {type: integer, description: "How many more ids its job takes if it is new, up to 1,000,000. The Nth is the job's id less N times the number of shards. sbatch gives them to an array's elements."}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag as {@code NAME=VALUE}
  * @param finishedSinceMs leaves out the tasks that finished before this time
  * @param fold whether one task may stand for a job's other waiting items; see {@link TaskPage}
+ * @param brief whether results come without their requests, which may be large
  */
 public record TaskQuery(
     @Nullable String lane,
@@ -21,43 +22,51 @@ public record TaskQuery(
     @Nullable String key,
     @Nullable String tag,
     long finishedSinceMs,
-    @Since(7) @Nullable Boolean fold) {
+    @Since(7) @Nullable Boolean fold,
+    @Since(8) @Nullable Boolean brief) {
   public static final int DEFAULT_LIMIT = 100;
   public static final int MAX_LIMIT = 1_000;
 
   public static final TaskQuery ALL =
-      new TaskQuery(null, null, Set.of(), null, null, null, 0, null);
+      new TaskQuery(null, null, Set.of(), null, null, null, 0, null, null);
 
   public TaskQuery inLane(@Nullable String path) {
-    return new TaskQuery(path, job, states, host, key, tag, finishedSinceMs, fold);
+    return new TaskQuery(path, job, states, host, key, tag, finishedSinceMs, fold, brief);
   }
 
   public TaskQuery ofJob(@Nullable String name) {
-    return new TaskQuery(lane, name, states, host, key, tag, finishedSinceMs, fold);
+    return new TaskQuery(lane, name, states, host, key, tag, finishedSinceMs, fold, brief);
   }
 
   public TaskQuery inStates(Set<Task.State> wanted) {
-    return new TaskQuery(lane, job, wanted, host, key, tag, finishedSinceMs, fold);
+    return new TaskQuery(lane, job, wanted, host, key, tag, finishedSinceMs, fold, brief);
   }
 
   public TaskQuery onHost(@Nullable String name) {
-    return new TaskQuery(lane, job, states, name, key, tag, finishedSinceMs, fold);
+    return new TaskQuery(lane, job, states, name, key, tag, finishedSinceMs, fold, brief);
   }
 
   public TaskQuery withKey(@Nullable String wanted) {
-    return new TaskQuery(lane, job, states, host, wanted, tag, finishedSinceMs, fold);
+    return new TaskQuery(lane, job, states, host, wanted, tag, finishedSinceMs, fold, brief);
   }
 
   public TaskQuery withTag(String name, String value) {
-    return new TaskQuery(lane, job, states, host, key, name + "=" + value, finishedSinceMs, fold);
+    return new TaskQuery(
+        lane, job, states, host, key, name + "=" + value, finishedSinceMs, fold, brief);
   }
 
   public TaskQuery finishedSince(long atMs) {
-    return new TaskQuery(lane, job, states, host, key, tag, atMs, fold);
+    return new TaskQuery(lane, job, states, host, key, tag, atMs, fold, brief);
   }
 
   public TaskQuery folding(boolean on) {
-    return new TaskQuery(lane, job, states, host, key, tag, finishedSinceMs, on ? true : null);
+    return new TaskQuery(
+        lane, job, states, host, key, tag, finishedSinceMs, on ? true : null, brief);
+  }
+
+  public TaskQuery briefly(boolean on) {
+    return new TaskQuery(
+        lane, job, states, host, key, tag, finishedSinceMs, fold, on ? true : null);
   }
 
   public boolean folds() {

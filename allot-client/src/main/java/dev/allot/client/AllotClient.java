@@ -417,7 +417,15 @@ public final class AllotClient {
             .with("fold", query.fold())
             .with("after", after)
             .with("limit", limit);
-    return failover.send(call);
+    try {
+      return failover.send(call.with("brief", query.brief()));
+    } catch (ApiException e) {
+      // While a pool of 0.9.0 is upgraded, a job's own sacct may reach a peer that lacks it.
+      if (query.brief() == null || !e.error().message().startsWith("brief")) {
+        throw e;
+      }
+      return failover.send(call);
+    }
   }
 
   /**

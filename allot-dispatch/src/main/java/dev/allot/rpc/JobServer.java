@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.allot.api.AuditAction;
 import dev.allot.api.JobChange;
 import dev.allot.api.Times;
+import dev.allot.env.Countdown;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.ShardJobs;
@@ -97,6 +98,21 @@ final class JobServer {
     }
     List<Opening.Answer> answers =
         open.jobs().stream().map(job -> open(jobs, open.request(), job)).toList();
+    Countdown waits = new Countdown(answers.size(), () -> answer(jobs, open, answers, reply));
+    for (int i = 0; i < answers.size(); i++) {
+      if (answers.get(i).refusal() == null) {
+        jobs.home.registry.addOtherWaits(open.request(), open.jobs().get(i), waits::done);
+      } else {
+        waits.done();
+      }
+    }
+  }
+
+  private static void answer(
+      ShardJobs jobs,
+      Request.OpenJobs open,
+      List<Opening.Answer> answers,
+      Consumer<Response> reply) {
     Response response = new Response.JobsOpened(answers);
     if (open.local()
         && answers.stream()

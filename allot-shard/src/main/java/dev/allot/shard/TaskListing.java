@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import dev.allot.api.Explanation;
 import dev.allot.api.Task;
@@ -378,8 +379,9 @@ public final class TaskListing {
           || FINAL.stream().noneMatch(s -> query.wants(s) && part.mayHave(s))) {
         return List.of();
       }
-      work += part.fullBytes();
-      return part.tasks();
+      boolean brief = query.brief() != null;
+      work += brief ? part.encoded().length : part.fullBytes();
+      return brief ? Lists.transform(part.tasks(), task -> task.withRequest(null)) : part.tasks();
     }
 
     private void offer(TaskRef ref, Bookmark after) {

@@ -78,7 +78,7 @@ public final class RequestJobs {
   // A name stands for a job in each of its lanes, and every wait is sent and stored with its task.
   private static final int MOST_WAITS_OF_A_TASK = 10_000;
   private static final int MOST_WAITS_BEYOND_NAMES = 1_000_000;
-  private static final int WAITS_PER_STEP = 10_000;
+  private static final int WAITS_PER_STEP = 2_000;
 
   private final Loop loop;
   private final RpcClient rpc;
@@ -243,8 +243,12 @@ public final class RequestJobs {
             visible,
             Maps.transformValues(entries, entry -> entry.siblings));
     Set<Given> names = new LinkedHashSet<>();
+    Set<List<Object>> seen = new HashSet<>();
     for (Member member : members) {
-      names.addAll(member.named(member.spec.job().awaited()));
+      List<String> awaited = member.spec.job().awaited();
+      if (!awaited.isEmpty() && seen.add(List.of(member.lane.id(), awaited, member.keptIds))) {
+        names.addAll(member.named(awaited));
+      }
       member.inputs().forEach(input -> names.add(member.sourceOf(input)));
     }
     Runnable findWaits = () -> findWaitsFrom(0, resolver, then, onError);
@@ -306,7 +310,9 @@ public final class RequestJobs {
       return;
     }
     SetMultimap<JobRef, JobRef> waits = LinkedHashMultimap.create();
-    entries.forEach((name, entry) -> waits.putAll(name, entry.awaited));
+    // Only their waits for each other can make a cycle here.
+    entries.forEach(
+        (name, entry) -> waits.putAll(name, Sets.filter(entry.awaited, entries::containsKey)));
     stuck = Cycles.stuckIn(waits);
     unlessInvalid(() -> openRecords(then, onError), onError);
   }

@@ -82,7 +82,7 @@ public final class TaskLister {
               MAX_PAGE_CHARS + (long) from.places().size() * BYTES_PER_ANSWER,
               release ->
                   new Merge(
-                          query,
+                          router.view().level() >= 8 ? query : query.briefly(false),
                           limit,
                           from,
                           page -> {

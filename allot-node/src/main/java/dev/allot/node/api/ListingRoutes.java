@@ -51,6 +51,7 @@ final class ListingRoutes {
                 "tag",
                 "finished_since_ms",
                 "fold",
+                "brief",
                 "after",
                 "limit"),
         Route.get("/v1/charges", Access.TEAM, ListingRoutes::charges)
@@ -70,7 +71,8 @@ final class ListingRoutes {
             request.query("key"),
             request.query("tag"),
             requireNonNullElse(request.number("finished_since_ms", 0, Long.MAX_VALUE), 0L),
-            request.flag("fold") ? true : null);
+            request.flag("fold") ? true : null,
+            request.flag("brief") ? true : null);
     Long asked = request.number("limit", 1, TaskQuery.MAX_LIMIT);
     int limit = asked == null ? TaskQuery.DEFAULT_LIMIT : Math.toIntExact(asked);
     return request

@@ -184,7 +184,7 @@ class HttpApiTest {
     server.get("/v1/charges?by=job&since=2200-01-01&until=2200-01-02");
     var query =
         new TaskQuery(
-            "a", "j", Set.of(Task.State.WAITING, Task.State.LOST), "h", null, null, 0, null);
+            "a", "j", Set.of(Task.State.WAITING, Task.State.LOST), "h", null, null, 0, null, null);
     assertThat(server.pool.asked)
         .containsExactly(
             List.of(query, 7), List.of(Charges.By.JOB, 7_258_118_400_000L, 7_258_204_800_000L));

@@ -48,8 +48,8 @@ public final class Cancellations {
   private static final int CANCELS_PER_BATCH = 200;
   private static final int BYTES_PER_BATCH = 512 << 10;
 
-  /** Well inside the time for which a gateway holds the call. */
-  private static final long ANSWER_WITHIN_MS = 10_000;
+  /** A job that takes longer is only marked by then, so that a cancel of any size is prompt. */
+  private static final long ANSWER_WITHIN_MS = 3_000;
 
   /** A job with no more than this on the shard is cancelled at once, however full the disk. */
   private static final int SMALL_JOB_BYTES = 32 << 10;

@@ -22,13 +22,13 @@ import dev.allot.spec.WaitKind;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -112,18 +112,20 @@ public final class Gates {
             .filter(Objects::nonNull)
             .filter(queue -> !isOver(queue) && lineOf(queue.key().after()) != null)
             .toList();
-    var unanswered = new AtomicBoolean(true);
-    Consumer<Boolean> answer =
-        inLine -> {
-          if (unanswered.getAndSet(false)) {
-            then.accept(inLine);
-          }
-        };
-    loop.afterMs(LINE_PATIENCE_MS, () -> answer.accept(false));
-    Countdown places = new Countdown(queues.size(), () -> answer.accept(true));
+    Set<TaskQueue> placeless = new HashSet<>(queues);
+    // Whichever comes first counts: the last place, or the end of its patience.
+    Countdown first = new Countdown(1, () -> then.accept(placeless.isEmpty()));
+    loop.afterMs(LINE_PATIENCE_MS, first::done);
+    Countdown places = new Countdown(queues.size(), first::done);
     for (TaskQueue queue : queues) {
       Dependency line = requireNonNull(lineOf(queue.key().after()));
-      mail.post(homeOf(line), question(queue.row(), line), places::done);
+      mail.post(
+          homeOf(line),
+          question(queue.row(), line),
+          () -> {
+            placeless.remove(queue);
+            places.done();
+          });
     }
   }
 

@@ -77,6 +77,9 @@ public final class Registry {
   /** The parts that only one request has named, which alone may take them back. */
   private final SequencedMap<PartOfJob, Long> soleOpeners = new LinkedHashMap<>();
 
+  /** How many of its waits each settlement has done in earlier steps. */
+  private final SequencedMap<Entry, Integer> waitsSettled = new LinkedHashMap<>();
+
   private record PartOfJob(long job, String part) {}
 
   private record Entry(long request, int lane, String job) {
@@ -174,7 +177,9 @@ public final class Registry {
         record.parts.owedDigests.compute(part.part(), (_, _) -> part.remainingDigest());
       }
     }
-    boolean newWaits = waits.add(record, request, opening.awaited());
+    boolean newWaits =
+        waits.add(record, request, sliceOf(opening.awaited(), 0))
+            || opening.awaited().size() > WaitGraph.PER_STEP;
     Opening.Rerun rerun = opening.rerun();
     if (rerun != null && record.origin == null) {
       record.origin = rerun.origin();
@@ -186,6 +191,61 @@ public final class Registry {
       older = true;
     }
     return new Opening.Answer(record, older && newWaits, partsBefore, null);
+  }
+
+  /** Enters the waits that {@link #open} has left for later steps, and then goes on. */
+  public void addOtherWaits(long request, Opening opening, Runnable then) {
+    addWaitsFrom(WaitGraph.PER_STEP, request, opening, then);
+  }
+
+  private void addWaitsFrom(int from, long request, Opening opening, Runnable then) {
+    if (from >= opening.awaited().size()) {
+      then.run();
+      return;
+    }
+    state.turns.goOn(
+        opening.name().lane(),
+        "entering a job's waits",
+        () -> {
+          JobRecord record = records.named(opening.name());
+          if (record != null && !settled.contains(new Entry(request, opening.name()))) {
+            waits.add(record, request, sliceOf(opening.awaited(), from));
+          }
+          addWaitsFrom(from + WaitGraph.PER_STEP, request, opening, then);
+        });
+  }
+
+  private static List<JobRef> sliceOf(List<JobRef> awaited, int from) {
+    return awaited.subList(from, Math.min(awaited.size(), from + WaitGraph.PER_STEP));
+  }
+
+  /** Answers whether one step can settle the rest. */
+  private boolean settleSomeWaits(long request, Settlement outcome) {
+    Entry entry = new Entry(request, outcome.job());
+    int from = waitsSettled.getOrDefault(entry, 0);
+    JobRecord record =
+        outcome.awaited().size() - from <= WaitGraph.PER_STEP || settled.contains(entry)
+            ? null
+            : recordOf(outcome);
+    if (record == null) {
+      return true;
+    }
+    waits.settle(record, request, sliceOf(outcome.awaited(), from), keepsWaits(outcome));
+    waitsSettled.put(entry, from + WaitGraph.PER_STEP);
+    if (waitsSettled.size() > SETTLED_KEPT) {
+      waitsSettled.pollFirstEntry();
+    }
+    return false;
+  }
+
+  private static boolean keepsWaits(Settlement outcome) {
+    return outcome.keepsGap() || !outcome.accepted().isEmpty() || !outcome.duplicates().isEmpty();
+  }
+
+  private @Nullable JobRecord recordOf(Settlement outcome) {
+    return outcome.job().id() == JobRef.UNRECORDED
+        ? records.named(outcome.job())
+        : records.find(outcome.job());
   }
 
   /** The end of a part also closes the other tries at it, and its tasks then stand for theirs. */
@@ -347,6 +407,9 @@ public final class Registry {
 
   /** Does a step of a settlement that is too large for one; true if {@link #settle} may follow. */
   public boolean prepare(long request, Settlement outcome) {
+    if (!settleSomeWaits(request, outcome)) {
+      return false;
+    }
     JobRecord record = records.find(outcome.job());
     RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
     if (record == null
@@ -377,10 +440,8 @@ public final class Registry {
     if (settled.size() > SETTLED_KEPT) {
       settled.removeFirst();
     }
-    JobRecord record =
-        outcome.job().id() == JobRef.UNRECORDED
-            ? records.named(outcome.job())
-            : records.find(outcome.job());
+    JobRecord record = recordOf(outcome);
+    int waitsDone = requireNonNullElse(waitsSettled.remove(new Entry(request, outcome.job())), 0);
     RecordRow.Gap gap = record == null ? null : record.gaps.get(request);
     if (!first || record == null || (gap != null && gap.stage().settled())) {
       return false;
@@ -456,7 +517,11 @@ public final class Registry {
     }
     records.gaps.settle(record, request, kept);
     checks.expect(record, request);
-    waits.settle(record, request, outcome.awaited(), outcome.keepsGap() || !arrived.isEmpty());
+    waits.settle(
+        record,
+        request,
+        outcome.awaited().subList(waitsDone, outcome.awaited().size()),
+        keepsWaits(outcome));
     if (gap != null && record.control.held() && record.tallies.isEmpty()) {
       // The hold was confirmed, so the record must stay for the tasks' resend.
       record.size = Math.max(record.size, 1);

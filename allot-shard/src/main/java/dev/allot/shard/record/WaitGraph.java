@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * that close one at the same moment, at least one sees it.
  */
 public final class WaitGraph {
+  /** One request may add a million to a job. */
+  static final int PER_STEP = 2_000;
+
   private static final long CONFIRMED = 0;
   private static final int ROWS_PER_DELETION = 500;
 

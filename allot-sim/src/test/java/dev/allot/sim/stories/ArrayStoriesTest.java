@@ -199,6 +199,17 @@ class ArrayStoriesTest {
   }
 
   @Test
+  void aBriefListingOfTheirResultsLeavesTheArgumentsOut() {
+    send(TASK.toBuilder().command(FILES).build(), "1-300");
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));
+
+    TaskPage page =
+        stage.call((api, reply) -> api.tasks(TaskQuery.ALL.briefly(true), null, 1_000, reply));
+
+    assertThat(page.tasks()).map(Task::request).hasSize(300).containsOnlyNulls();
+  }
+
+  @Test
   void elementsShareTheirArgumentsOnTheHeapToo() {
     List<String> packed = TASK.toBuilder().command(FILES).build().command();
     List<List<String>> commands =

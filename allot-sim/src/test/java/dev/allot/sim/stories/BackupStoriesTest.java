@@ -527,7 +527,7 @@ class BackupStoriesTest {
 
   static List<Task> allTasks(Stage stage) {
     var query =
-        new TaskQuery(null, null, EnumSet.allOf(Task.State.class), null, null, null, 0, null);
+        new TaskQuery(null, null, EnumSet.allOf(Task.State.class), null, null, null, 0, null, null);
     List<TaskPage> pages = new ArrayList<>();
     do {
       String after = pages.isEmpty() ? null : pages.getLast().next();

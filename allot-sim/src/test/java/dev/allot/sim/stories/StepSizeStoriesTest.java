@@ -195,6 +195,24 @@ class StepSizeStoriesTest {
 
   @Test
   @Tag("sweep")
+  void oneRequestGivesAJobVeryManyWaits() {
+    assertBounded(
+        2_000,
+        (stage, waits) -> {
+          Lists.partition(tasks(waits, i -> task("prep" + i, 1).hold(true)), 4_000)
+              .forEach(stage::submit);
+          List<List<String>> names =
+              Lists.partition(
+                  IntStream.rangeClosed(1, waits).mapToObj(i -> "prep" + i).toList(), 100);
+          stage.world.runForMs(3_000);
+          StepMeter meter = new StepMeter(stage.world);
+          stage.submit(tasks(names.size(), i -> task("j", i).after(names.get(i - 1))));
+          return meter.largestBytes();
+        });
+  }
+
+  @Test
+  @Tag("sweep")
   void aLimitedJobWithTooManyPrioritiesIsRefusedTheRestUntilSomeHaveRun() {
     Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 16));
     List<TaskRequest> tasks =

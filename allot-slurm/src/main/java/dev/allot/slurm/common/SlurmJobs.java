@@ -155,7 +155,9 @@ public final class SlurmJobs {
         wanted.and(each -> states.contains(each.state())));
   }
 
-  private Stream<SlurmJob> list(TaskQuery query, Function<Task, @Nullable Long> jobOf) {
+  private Stream<SlurmJob> list(TaskQuery asked, Function<Task, @Nullable Long> jobOf) {
+    TaskQuery query =
+        asked.briefly(asked.wants(Task.State.FAILED) || asked.wants(Task.State.CANCELLED));
     Stream<TaskPage> pages =
         query.folds()
             ? client.allPages(query)

@@ -78,6 +78,7 @@ abstract class ListingCommand extends Subcommand {
     TaskQuery query =
         TaskQuery.ALL
             .inStates(states)
+            .briefly(!json)
             .onHost(hostName == null ? null : hostCalled(client, hostName));
     Iterator<Task> all = tasks(client, query);
     boolean watched = StatusLine.onTerminal() && host().stdio().outputIsDevice();
