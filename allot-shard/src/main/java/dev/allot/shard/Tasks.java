@@ -419,7 +419,7 @@ public final class Tasks {
         lanes.stream()
             .map(state.laneParts::get)
             .filter(Objects::nonNull)
-            .map(Unfinished::of)
+            .map(lanePart -> Unfinished.of(lanePart, state.level))
             .filter(count -> count.waiting() + count.running() > 0)
             .toList();
     batch.afterCommit(() -> reply.accept(counts));

@@ -1,5 +1,7 @@
 package dev.allot.gateway.submit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.allot.env.Countdown;
@@ -32,10 +34,13 @@ final class SpareRoom {
   static final class Room {
     private final Map<Integer, Long> waiting = new HashMap<>();
     private long left;
+    private boolean onlyFollowers = true;
 
     /** Gives how many tasks the shard may have with one more; null if the lane is full. */
     @Nullable Long takeOn(int shard) {
-      return left-- > 0 ? waiting.merge(shard, 1L, Long::sum) : null;
+      // A lane that is full of followers must still take what they wait for.
+      boolean mustTake = onlyFollowers && waiting.getOrDefault(shard, 0L) == 0;
+      return left-- > 0 || mustTake ? waiting.merge(shard, 1L, Long::sum) : null;
     }
   }
 
@@ -59,6 +64,7 @@ final class SpareRoom {
         new Countdown(
             lane.shards().size(),
             () -> {
+              room.onlyFollowers &= room.left <= 0;
               due.forEach(asker -> asker.accept(room));
               if (askers.containsKey(lane.id())) {
                 count(lane);
@@ -78,7 +84,13 @@ final class SpareRoom {
           request,
           0,
           Response.Counted.class,
-          answer -> onCount.accept(answer.lanes().stream().mapToLong(Unfinished::waiting).sum()),
+          answer -> {
+            room.onlyFollowers &=
+                answer.lanes().stream()
+                    .allMatch(
+                        count -> count.waiting() == requireNonNullElse(count.awaitingJobs(), 0L));
+            onCount.accept(answer.lanes().stream().mapToLong(Unfinished::waiting).sum());
+          },
           _ -> onCount.accept(lane.maxWaitingOn(shard)));
     }
   }

@@ -64,7 +64,7 @@ public final class Retirement {
   /** They could never start. Those that run may finish first. */
   private void cancelWaiting(int lane) {
     LanePart lanePart = state.laneParts.get(lane);
-    if (lanePart != null && Unfinished.of(lanePart).running() == 0) {
+    if (lanePart != null && Unfinished.of(lanePart, state.level).running() == 0) {
       parking.loadSome(lanePart, null);
       lanePart.waiting().all().stream()
           .filter(queue -> queue.waiting() > 0)

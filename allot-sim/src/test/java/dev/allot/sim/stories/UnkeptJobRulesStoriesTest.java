@@ -72,6 +72,27 @@ class UnkeptJobRulesStoriesTest {
   }
 
   @Test
+  void aLimitBelowItsNumberOfShardsHoldsButNeverKeepsOutWhatAFollowerAwaits() {
+    Stage stage =
+        new Stage(4, Map.of("a", new Lanes.Node(1, null, null, null, null, 1L)), peers(3, 4));
+    List<TaskRequest> first =
+        IntStream.range(0, 20)
+            .mapToObj(i -> sleep("first", 1).key("k" + i).jobSize(20).hold(true).build())
+            .toList();
+    assertThat(stage.send(first)).filteredOn(answer -> answer.error() == null).hasSize(1);
+    stage.<List<Job>>call(
+        (api, reply) -> api.changeJob(new JobChange("a", "first", false, null), null, reply));
+    stage.world.runForMs(1_000);
+    stage.submit(1, sleep("then", 1).after(List.of("first")).build());
+
+    for (TaskRequest task : first) {
+      stage.submit(List.of(task.toBuilder().hold(null).build()));
+      stage.world.runForMs(200);
+    }
+    assertThat(job(stage, "then").succeeded()).isEqualTo(1);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "field-4: ids jump, so that none is given twice",
       withExceptions = AssertionError.class)
