@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An array travels as a range, and what its elements have in common is stored once. */
 class ArrayStoriesTest {
@@ -116,7 +115,7 @@ class ArrayStoriesTest {
   }
 
   @Test
-  void nothingOfAnArrayIsStoredIfSomeOfItIsInConflict() {
+  void anArrayInConflictStoresNothing() {
     send(TASK, "1-3");
 
     Submission answer = send(TASK.toBuilder().script("#!/bin/sh").build(), "1-6");
@@ -124,18 +123,6 @@ class ArrayStoriesTest {
     assertThat(answer.status()).isEqualTo(Submission.Status.CONFLICT);
     assertThat(stage.jobs("j")).map(Job::waiting).containsExactly(3L);
     assertThat(stage.jobs("j")).map(Job::missing).containsExactly(0L);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "caller-17: each shard stores its elements without hearing from the others",
-      withExceptions = AssertionError.class)
-  void anArrayInConflictStoresNothing() {
-    send(TASK, "1-3");
-
-    send(TASK.toBuilder().script("#!/bin/sh").build(), "1-6");
-
-    assertThat(stage.jobs("j")).map(Job::waiting).containsExactly(3L);
   }
 
   @Test

@@ -196,19 +196,16 @@ class StepSizeStoriesTest {
   @Test
   @Tag("sweep")
   void oneRequestGivesAJobVeryManyWaits() {
-    assertBounded(
-        2_000,
-        (stage, waits) -> {
-          Lists.partition(tasks(waits, i -> task("prep" + i, 1).hold(true)), 4_000)
-              .forEach(stage::submit);
-          List<List<String>> names =
-              Lists.partition(
-                  IntStream.rangeClosed(1, waits).mapToObj(i -> "prep" + i).toList(), 100);
-          stage.world.runForMs(3_000);
-          StepMeter meter = new StepMeter(stage.world);
-          stage.submit(tasks(names.size(), i -> task("j", i).after(names.get(i - 1))));
-          return meter.largestBytes();
-        });
+    Stage stage = stage();
+    List<TaskRequest> sources = tasks(40_000, i -> task("prep" + i, 1).hold(true));
+    Lists.partition(sources, 4_000).forEach(stage::submit);
+    List<List<String>> names =
+        Lists.partition(sources.stream().map(task -> String.valueOf(task.job())).toList(), 100);
+    stage.world.runForMs(3_000);
+    StepMeter meter = new StepMeter(stage.world);
+    stage.submit(tasks(names.size(), i -> task("j", i).after(names.get(i - 1))));
+
+    assertThat(meter.largestBytes()).as("all in one step would be 4.7 MB").isLessThan(2 << 20);
   }
 
   @Test

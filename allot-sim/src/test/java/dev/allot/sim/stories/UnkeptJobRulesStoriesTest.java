@@ -43,7 +43,7 @@ class UnkeptJobRulesStoriesTest {
 
   @Test
   @ExpectedToFail(
-      value = "caller-16, client-7: a task names at most 100 jobs",
+      value = "caller-16: a task names at most 100 jobs",
       withExceptions = ApiException.class)
   void aTaskCanFollowOverAHundredJobs() {
     Stage stage = open();
@@ -77,7 +77,7 @@ class UnkeptJobRulesStoriesTest {
         new Stage(4, Map.of("a", new Lanes.Node(1, null, null, null, null, 1L)), peers(3, 4));
     List<TaskRequest> first =
         IntStream.range(0, 20)
-            .mapToObj(i -> sleep("first", 1).key("k" + i).jobSize(20).hold(true).build())
+            .mapToObj(i -> sleep("first", 1).key("f" + i).jobSize(20).hold(true).build())
             .toList();
     assertThat(stage.send(first)).filteredOn(answer -> answer.error() == null).hasSize(1);
     stage.<List<Job>>call(
@@ -86,7 +86,8 @@ class UnkeptJobRulesStoriesTest {
     stage.submit(1, sleep("then", 1).after(List.of("first")).build());
 
     for (TaskRequest task : first) {
-      stage.submit(List.of(task.toBuilder().hold(null).build()));
+      assertThat(stage.send(List.of(task.toBuilder().hold(null).build())).getFirst().error())
+          .isNull();
       stage.world.runForMs(200);
     }
     assertThat(job(stage, "then").succeeded()).isEqualTo(1);
