@@ -25,15 +25,16 @@ public final class CborOut {
   static final int DOUBLE = 0xfb;
   static final int END = 0xff;
 
-  private byte[] bytes;
+  private byte[] bytes = new byte[256];
   private int size;
 
-  CborOut(int capacity) {
-    bytes = new byte[capacity];
-  }
+  CborOut() {}
 
-  byte[] toBytes() {
-    return Arrays.copyOf(bytes, size);
+  /** Leaves it empty. */
+  byte[] takeBytes() {
+    byte[] taken = Arrays.copyOf(bytes, size);
+    size = 0;
+    return taken;
   }
 
   public void put(boolean flag) {
