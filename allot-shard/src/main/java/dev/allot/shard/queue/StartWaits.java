@@ -17,7 +17,7 @@ public final class StartWaits {
   public static final long PERIOD_MS = 300_000;
 
   private final long[] buckets = new long[WaitCounts.BUCKETS];
-  private final Map<String, Long> slowStagesMs = new TreeMap<>();
+  private SlowStart slowSum = new SlowStart(0, 0, 0, 0, 0, 0, 0);
   private long sumMs;
   private WaitCounts beforeLastPeriod = WaitCounts.NONE;
   private WaitCounts beforeThisPeriod = WaitCounts.NONE;
@@ -69,13 +69,21 @@ public final class StartWaits {
     if (start.total() < SlowStart.FROM_MS) {
       return null;
     }
-    start.stages().forEach((stage, ms) -> slowStagesMs.merge(stage, ms, Long::sum));
+    slowSum =
+        new SlowStart(
+            slowSum.refusedMs() + start.refusedMs(),
+            slowSum.queuedMs() + start.queuedMs(),
+            slowSum.commitMs() + start.commitMs(),
+            slowSum.deliveryMs() + start.deliveryMs(),
+            slowSum.heldMs() + start.heldMs(),
+            slowSum.inLineMs() + start.inLineMs(),
+            slowSum.launchMs() + start.launchMs());
     return start;
   }
 
   /** The time of all slow starts, by stage. */
   public Map<String, Long> slowStagesMs() {
-    return new TreeMap<>(slowStagesMs);
+    return new TreeMap<>(slowSum.stages());
   }
 
   /** A wait can seem negative, as clocks jump and the task may be from an earlier owner. */
