@@ -107,12 +107,13 @@ final class Intake {
       reply.accept(new Response.Overloaded());
       return;
     }
-    Call call =
-        new Call(
-            id, shard, tasks, NewTask.cost(tasks), loop.nowMicros(), loop.nowMs() + holdMs, reply);
+    int cost = NewTask.cost(tasks);
+    boolean quiet = line.quietWith(cost);
+    var keys = quiet ? null : line.seekKeys(shard, tasks, this::advance);
+    Call call = new Call(id, shard, tasks, cost, loop.nowMicros(), loop.nowMs() + holdMs, keys, reply);
     open.add(id);
     count(line, call.cost());
-    if (line.quietWith(call)) {
+    if (quiet) {
       admit(line, call);
       return;
     }
@@ -172,16 +173,17 @@ final class Intake {
   }
 
   private boolean admitNext(Predicate<CommitWindow> room) {
+    long nowMicros = loop.nowMicros();
     IntakeLine first = null;
     for (IntakeLine line : backlogged) {
-      if ((first == null || line.startTag < first.startTag) && line.next(room) != null) {
+      if ((first == null || line.startTag < first.startTag) && line.next(room, nowMicros) != null) {
         first = line;
       }
     }
     if (first == null) {
       return false;
     }
-    Call call = requireNonNull(first.next(room));
+    Call call = requireNonNull(first.next(room, nowMicros));
     first.remove(call);
     if (first.heldCost == 0) {
       backlogged.remove(first);
@@ -237,6 +239,9 @@ final class Intake {
 
   private void end(Call call) {
     open.remove(call.id());
+    if (call.keys() != null) {
+      call.keys().end();
+    }
     count(lineOf(call.tasks().getFirst().lane()), -call.cost());
   }
 

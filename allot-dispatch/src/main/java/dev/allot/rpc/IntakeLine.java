@@ -1,5 +1,8 @@
 package dev.allot.rpc;
 
+import static java.util.Objects.requireNonNull;
+import dev.allot.shard.store.RowKeys;
+import dev.allot.shard.store.AbsentRows;
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
@@ -25,6 +28,13 @@ final class IntakeLine {
   // A small call delays nobody, while its lane has little on its way to the disks.
   private static final int QUIET_CALL = 16;
   private static final int QUIET_UNCOMMITTED = 100;
+
+  // Fewer keys are not worth two changes of thread, and a flood's must not fill the other threads.
+  private static final int LEAST_KEYS_SOUGHT = 8;
+  private static final int MOST_COST_SOUGHT = 4_000;
+
+  /** The threads that seek keys may be busy with a slow disk. */
+  private static final long SEARCH_PATIENCE_MICROS = 20_000;
 
   final int lane;
 
@@ -52,7 +62,12 @@ final class IntakeLine {
       int cost,
       long cameAtMicros,
       long expiresAtMs,
-      Consumer<Response> reply) {}
+      AbsentRows.@Nullable Search keys,
+      Consumer<Response> reply) {
+    boolean ready(long nowMicros) {
+      return keys == null || keys.done() || nowMicros - cameAtMicros > SEARCH_PATIENCE_MICROS;
+    }
+  }
 
   IntakeLine(int lane) {
     this.lane = lane;
@@ -79,8 +94,20 @@ final class IntakeLine {
     }
   }
 
-  boolean quietWith(Call call) {
-    return heldCost == 0 && call.cost() <= QUIET_CALL && uncommittedCost < QUIET_UNCOMMITTED;
+  boolean quietWith(int cost) {
+    return heldCost == 0 && cost <= QUIET_CALL && uncommittedCost < QUIET_UNCOMMITTED;
+  }
+
+  /** Has other threads look up the keys of a call that is to be held, if that is worth it. */
+  AbsentRows.@Nullable Search seekKeys(Shard shard, List<NewTask> tasks, Runnable onDone) {
+    if (tasks.size() < LEAST_KEYS_SOUGHT || heldCost > MOST_COST_SOUGHT) {
+      return null;
+    }
+    List<byte[]> keys =
+        tasks.stream()
+            .map(task -> RowKeys.key(task.lane(), requireNonNull(task.spec().key())))
+            .toList();
+    return shard.coldReads().absent.seek(keys, onDone);
   }
 
   /** Whether most of the shards that it has calls for have none of its tasks waiting. */
@@ -94,12 +121,12 @@ final class IntakeLine {
     heldCost += call.cost();
   }
 
-  /** The oldest call whose shard's window passes the test. */
-  @Nullable Call next(Predicate<CommitWindow> room) {
+  /** The oldest call that is ready, and whose shard's window passes the test. */
+  @Nullable Call next(Predicate<CommitWindow> room, long nowMicros) {
     Call oldest = null;
     for (Deque<Call> calls : held.values()) {
       Call first = calls.getFirst();
-      if (room.test(first.shard().tasks().window())
+      if (first.ready(nowMicros) && room.test(first.shard().tasks().window())
           && (oldest == null || first.expiresAtMs() < oldest.expiresAtMs())) {
         oldest = first;
       }

@@ -80,7 +80,9 @@ public final class MemoryLog implements ShardLog {
 
   @Override
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
-    throw new UnsupportedOperationException();
+    List<Store.Row> found =
+        keys.stream().filter(rows::containsKey).map(key -> new Store.Row(key, rows.get(key))).toList();
+    uncommitted.add(() -> onFound.accept(found));
   }
 
   @Override

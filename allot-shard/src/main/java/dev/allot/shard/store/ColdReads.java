@@ -1,5 +1,6 @@
 package dev.allot.shard.store;
 
+import dev.allot.replication.Change;
 import dev.allot.env.Store;
 import dev.allot.replication.ShardLog;
 import java.nio.ByteBuffer;
@@ -29,6 +30,8 @@ public final class ColdReads {
     }
   }
 
+  public final AbsentRows absent;
+
   private final ShardLog log;
   private final Consumer<Runnable> guard;
 
@@ -43,6 +46,7 @@ public final class ColdReads {
   ColdReads(ShardLog log, Consumer<Runnable> guard) {
     this.log = log;
     this.guard = guard;
+    absent = new AbsentRows(log);
   }
 
   /**
@@ -152,11 +156,19 @@ public final class ColdReads {
   }
 
   /** Call it whenever the log is written. */
-  void forget() {
+  void written(List<Change> changes) {
+    absent.written(changes);
+    forget();
+  }
+
+  private void forget() {
     found = found.isEmpty() ? found : new HashMap<>();
   }
 
   byte @Nullable [] get(byte[] key) {
+    if (absent.has(key)) {
+      return null;
+    }
     List<Store.Row> rows = found.isEmpty() ? null : found.get(ByteBuffer.wrap(key));
     if (rows == null && missed == null) {
       return log.get(key);

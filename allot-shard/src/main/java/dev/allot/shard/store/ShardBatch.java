@@ -270,7 +270,7 @@ public final class ShardBatch {
   }
 
   private void write(List<Change> writes, Runnable onCommitted) {
-    cold.forget();
+    cold.written(writes);
     log.append(writes, onCommitted);
   }
 
