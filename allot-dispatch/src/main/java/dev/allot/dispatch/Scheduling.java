@@ -272,8 +272,10 @@ final class Scheduling {
 
   private void pullPermits(OwnedShard owned) {
     Joined joined = join(owned);
-    boolean waits =
-        parts.awaitingPermits().stream().anyMatch(part -> part.shard() == owned.shard.id());
+    boolean waits = false;
+    for (BudgetedPart part : parts.awaitingPermits()) {
+      waits |= part.shard() == owned.shard.id();
+    }
     if (waits || joined.pulling) {
       permits.pull(owned);
     }
