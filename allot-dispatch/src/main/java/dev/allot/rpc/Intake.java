@@ -110,7 +110,8 @@ final class Intake {
     int cost = NewTask.cost(tasks);
     boolean quiet = line.quietWith(cost);
     var keys = quiet ? null : line.seekKeys(shard, tasks, this::advance);
-    Call call = new Call(id, shard, tasks, cost, loop.nowMicros(), loop.nowMs() + holdMs, keys, reply);
+    Call call =
+        new Call(id, shard, tasks, cost, loop.nowMicros(), loop.nowMs() + holdMs, keys, reply);
     open.add(id);
     count(line, call.cost());
     if (quiet) {

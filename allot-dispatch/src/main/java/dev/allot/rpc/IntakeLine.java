@@ -1,14 +1,15 @@
 package dev.allot.rpc;
 
 import static java.util.Objects.requireNonNull;
-import dev.allot.shard.store.RowKeys;
-import dev.allot.shard.store.AbsentRows;
+
 import dev.allot.env.PeerId;
 import dev.allot.lane.Lane;
 import dev.allot.lane.LaneTree;
 import dev.allot.shard.Shard;
 import dev.allot.shard.model.NewTask;
+import dev.allot.shard.store.AbsentRows;
 import dev.allot.shard.store.CommitWindow;
+import dev.allot.shard.store.RowKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -126,7 +127,8 @@ final class IntakeLine {
     Call oldest = null;
     for (Deque<Call> calls : held.values()) {
       Call first = calls.getFirst();
-      if (first.ready(nowMicros) && room.test(first.shard().tasks().window())
+      if (first.ready(nowMicros)
+          && room.test(first.shard().tasks().window())
           && (oldest == null || first.expiresAtMs() < oldest.expiresAtMs())) {
         oldest = first;
       }

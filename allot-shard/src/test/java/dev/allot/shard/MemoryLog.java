@@ -81,7 +81,10 @@ public final class MemoryLog implements ShardLog {
   @Override
   public void fetch(List<byte[]> keys, Consumer<List<Store.Row>> onFound) {
     List<Store.Row> found =
-        keys.stream().filter(rows::containsKey).map(key -> new Store.Row(key, rows.get(key))).toList();
+        keys.stream()
+            .filter(rows::containsKey)
+            .map(key -> new Store.Row(key, rows.get(key)))
+            .toList();
     uncommitted.add(() -> onFound.accept(found));
   }
 

@@ -1,13 +1,13 @@
 package dev.allot.shard.store;
 
-import dev.allot.replication.Change;
 import dev.allot.env.Store;
+import dev.allot.replication.Change;
 import dev.allot.replication.ShardLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +24,11 @@ public final class ColdReads {
   /** Beyond this a read waits, which slows the peer to the pace of its disk. */
   private static final int MOST_WAITING = 2_000;
 
+  /** Enough for the rows of a few busy jobs, of which each request reads eight. */
+  private static final int MOST_BYTES_KEPT = 64 << 10;
+
+  private static final long BYTES_OF_AN_ENTRY = 200;
+
   private static final class Miss extends RuntimeException {
     Miss() {
       super(null, null, false, false);
@@ -35,8 +40,11 @@ public final class ColdReads {
   private final ShardLog log;
   private final Consumer<Runnable> guard;
 
-  /** What the last rehearsal found, so that the work which follows it need not read that again. */
-  private Map<ByteBuffer, List<Store.Row>> found = new HashMap<>();
+  /** What the latest rehearsals found, as it is now. The least recently used comes first. */
+  private final SequencedMap<ByteBuffer, List<Store.Row>> found =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  private long foundBytes;
 
   /** Null outside a rehearsal. */
   private @Nullable List<Store.Read> missed;
@@ -70,7 +78,7 @@ public final class ColdReads {
   /** For a chore that comes again anyway. If it answers false, it has begun to read the rows. */
   public boolean inMemory(Runnable reads) {
     List<Store.Read> misses = rehearse(reads);
-    forget();
+    trim();
     readAhead(misses);
     return misses.isEmpty();
   }
@@ -124,7 +132,7 @@ public final class ColdReads {
           } else {
             warm(misses, () -> attempt(reads, then, tries - 1));
           }
-          forget();
+          trim();
         });
   }
 
@@ -158,23 +166,41 @@ public final class ColdReads {
   /** Call it whenever the log is written. */
   void written(List<Change> changes) {
     absent.written(changes);
-    forget();
+    for (Change change : changes) {
+      if (found.containsKey(ByteBuffer.wrap(change.key()))) {
+        byte[] value = change.after();
+        keep(change.key(), value == null ? List.of() : List.of(new Store.Row(change.key(), value)));
+      }
+    }
+    trim();
   }
 
-  private void forget() {
-    found = found.isEmpty() ? found : new HashMap<>();
+  private void keep(byte[] key, List<Store.Row> rows) {
+    List<Store.Row> before = found.put(ByteBuffer.wrap(key), rows);
+    foundBytes += bytesOf(rows) - (before == null ? 0 : bytesOf(before));
+  }
+
+  /** Not between a rehearsal and its work, which would read the rows again. */
+  private void trim() {
+    while (foundBytes > MOST_BYTES_KEPT) {
+      foundBytes -= bytesOf(found.pollFirstEntry().getValue());
+    }
+  }
+
+  private static long bytesOf(List<Store.Row> rows) {
+    return BYTES_OF_AN_ENTRY + (rows.isEmpty() ? 0 : rows.getFirst().value().length);
   }
 
   byte @Nullable [] get(byte[] key) {
     if (absent.has(key)) {
       return null;
     }
-    List<Store.Row> rows = found.isEmpty() ? null : found.get(ByteBuffer.wrap(key));
+    List<Store.Row> rows = found.get(ByteBuffer.wrap(key));
     if (rows == null && missed == null) {
       return log.get(key);
     } else if (rows == null) {
       rows = read(Store.Read.of(key));
-      found.put(ByteBuffer.wrap(key), rows);
+      keep(key, rows);
     }
     return rows.isEmpty() ? null : rows.getFirst().value();
   }

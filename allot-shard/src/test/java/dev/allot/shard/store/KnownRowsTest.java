@@ -53,6 +53,26 @@ class KnownRowsTest {
     assertThat(batch.read(A)).isNotNull();
   }
 
+  @Test
+  void aRowThatRequestAfterRequestReadsIsReadOnceAndStaysTrue() {
+    batch.cold.before(() -> batch.read(A), () -> store(A, "first"));
+    batch.cold.before(() -> batch.read(A), () -> store(A, "second"));
+    assertThat(batch.get(A, String.class)).isEqualTo("second");
+    batch.delete(A);
+    batch.append();
+
+    assertThat(batch.read(A)).isNull();
+    assertThat(log.rowsRead).isOne();
+  }
+
+  @Test
+  void aRowThatHasGrownLargeIsNotKept() {
+    batch.cold.before(() -> batch.read(A), () -> store(A, "x".repeat(100_000)));
+
+    assertThat(batch.get(A, String.class)).hasSize(100_000);
+    assertThat(log.rowsRead).isEqualTo(2);
+  }
+
   private void store(byte[] key, String value) {
     batch.insert(key, value);
     batch.append();
