@@ -25,16 +25,15 @@ public final class CborOut {
   static final int DOUBLE = 0xfb;
   static final int END = 0xff;
 
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int size;
 
-  CborOut() {}
+  CborOut(int capacity) {
+    bytes = new byte[capacity];
+  }
 
-  /** Leaves it empty. */
-  byte[] takeBytes() {
-    byte[] taken = Arrays.copyOf(bytes, size);
-    size = 0;
-    return taken;
+  byte[] toBytes() {
+    return Arrays.copyOf(bytes, size);
   }
 
   public void put(boolean flag) {

@@ -36,12 +36,9 @@ public final class Codec {
   /** While it is bound, it sees each value that is encoded. The swarm checks levels by it. */
   public static final ScopedValue<Consumer<Object>> WATCHER = ScopedValue.newInstance();
 
-  private static final int MOST_BYTES_REUSED = 512 << 10;
+  private static final int MOST_FIRST_BYTES = 32 << 10;
 
   private final Forms forms;
-
-  /** A buffer that is in the processor's cache. A caller that finds it taken makes another. */
-  private final AtomicReference<@Nullable CborOut> spare = new AtomicReference<>();
 
   /** A codec that also knows the records of these sealed interfaces by their simple names. */
   public Codec(List<Class<?>> families) {
@@ -76,13 +73,11 @@ public final class Codec {
     if (WATCHER.isBound()) {
       WATCHER.get().accept(value);
     }
-    CborOut taken = spare.getAndSet(null);
-    CborOut out = taken != null ? taken : new CborOut();
-    forms.of(value.getClass()).write(value, out);
-    byte[] bytes = out.takeBytes();
-    if (bytes.length <= MOST_BYTES_REUSED) {
-      spare.setRelease(out);
-    }
+    Form form = forms.of(value.getClass());
+    var out = new CborOut(Math.min(form.lastBytes, MOST_FIRST_BYTES) * 5 / 4);
+    form.write(value, out);
+    byte[] bytes = out.toBytes();
+    form.lastBytes = bytes.length;
     return bytes;
   }
 

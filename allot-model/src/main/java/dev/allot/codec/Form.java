@@ -7,6 +7,9 @@ public abstract class Form {
   /** Those of what such a value holds. They are set afterwards, as a type may hold itself. */
   protected Form[] parts = {};
 
+  /** The size of the last such value that was encoded by itself. It is only a hint. */
+  int lastBytes;
+
   public final void write(@Nullable Object value, CborOut out) {
     if (value == null) {
       out.mark(CborOut.NULL);
