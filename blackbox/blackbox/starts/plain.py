@@ -26,8 +26,18 @@ class _LastReply(threading.local):
 _last_reply = _LastReply()
 
 
+class _TimedResponse(http.client.HTTPResponse):
+    def begin(self) -> None:
+        super().begin()
+        _last_reply.timing = self.getheader("Server-Timing", "")
+
+
+# For the official client too, which shows no headers.
+http.client.HTTPConnection.response_class = _TimedResponse
+
+
 def take_timing() -> dict[str, float]:
-    """The peers' own account of this thread's last call by a PlainClient, in seconds."""
+    """The peers' own account of this thread's last call, in seconds."""
     parts = (part.split(";dur=") for part in _last_reply.timing.split(", ") if part)
     _last_reply.timing = ""
     return {name: float(ms) / 1000 for name, ms in parts}
@@ -92,7 +102,6 @@ class PlainClient:
         response = connection.getresponse()
         content = response.read().decode()
         idle.append(connection)
-        _last_reply.timing = response.getheader("Server-Timing", "")
         if response.getheader("Allot-Slow"):
             self._move_on()
         return response.status, content
