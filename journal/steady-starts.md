@@ -1,0 +1,63 @@
+# What a start waits for in a steady fleet
+
+**Problem.** With 4,000 workers and nine stable peers, 0.9.0's median wait was 32 ms and its worst lane's p99 213, where the hardware allows 8. A fifth to three fifths of the slowest waits had never been explained.
+
+## Splitting the wait
+
+A result's `slow_start` begins when the shard has the task. We meant to add the earlier stages to it, and did not. The way from the gateway to the owner can be measured without comparing clocks only as a round trip, which is known after the task was stored. And typical starts, which have no `slow_start`, need the split too. So a submission's answer has the header `Server-Timing`, and `blackbox/starts` prints the whole way of the middle fifth and of the slowest 1%.
+
+These are the means of the middle fifth in ms, on five stable peers and 1,200 hollow workers on four cores, with loopback for a network:
+
+| | Wait | HTTP thread | For the loop | Gateway, with the job's record | To the owner and back | Owner, with the commit |
+| --- | --- | --- | --- | --- | --- | --- |
+| No job | 3.9 | 0.3 | 0.2 | 0.2 | 0.6 | 1.8 |
+| In a job | 6.5 | 0.4 | 0.2 | 2.7 | 0.5 | 1.9 |
+
+## Messages
+
+Counted in the simulator, with one seed: nine stable peers, 4,000 workers, and 120 urgent tasks a second, half of them in jobs. *Full* adds sixty backlogs of 50 ms to 10 minutes, in their seconds 30 to 60. Each figure is for one stable peer and second, and each change acts on its own kinds of message.
+
+| Change | What | Before | After |
+| --- | --- | --- | --- |
+| A backlog's commits wait up to 100 ms, and not 25 | Parcels sent, full | 821 | 676 |
+| | Syncs, full | 511 | 419 |
+| Idle workers rest while only trickles bid | Offers heard; refusals sent, idle | 294; 780 | 150; 177 |
+| Workers ask for the date once a minute, and not every 10 s | Questions heard | 89 | 0 and 28 in the two windows |
+| All three | Turns of the loop, idle; full | 2,254; 2,710 | 1,683; 2,376 |
+
+- **Commits.** At 60 starts a second few writes met within 25 ms, and under 80 a second none waited at all. The wait is still at most 1/200 of the lane's usual length. So the result of a backlog's task of over 5 s can now come up to 75 ms later. In a story with 100 such starts a second, each takes 2.9 parcels, where it took 11.4.
+- **Idle workers.** An urgent task that waited for an instant at its decider's tick was gossiped as a bid. That recalled every idle worker of the pool. A lane within its share finds free slots by itself, so in a large pool its bid recalls nobody, unless it is blocked or wants over eight slots.
+- **The date.** A worker keeps the pool's date by its monotonic clock, and asks at once when its own date differs. It now follows a jump of most stable peers' dates within a minute.
+
+**A design that lost.** A tick walks all of an owner's runs, which takes 1 to 4 ms four times a second. "Tick a large pool's shards in turns of their own" split it. Each shard's top-ups and letters then left in their own packets, which cost 63 more messages and 100 more turns a second. It is removed. The tick's hashing of shapes, a quarter of its time, is cheaper instead.
+
+## Sleep
+
+`Pacer` took a fleet's thousand links for a flood of packets, and slept for up to 25 ms a turn. It now counts only links with 20 writes in the last second, also for its longest turn, so eight other stable peers allow 5.6 ms at most. We kept it, as it [gained a fifth or more on 27 equal peers](packets.md), which we could not time again. Its gain in a fleet was not timed alone.
+
+## The collector
+
+On separate machines, G1 paused 0.9.0's stable peers for 11 ms every 1.5 s, and for 20 ms more at each remark. It kept a heap of 237 MB around 90 MB of live data, so it marked again every 4 s. It grows a heap only while pauses take over 1% of the time, and so settles there. A peer with `--slots 0` now keeps five times what is live, with up to 384 MB young. That should cost a peer of such a fleet about 250 MB.
+
+In one pool of 1,200 workers, two peers with those flags had 26 and 33 young pauses in their two minutes, and three without them had 46 to 53. The two also had a lower tenuring threshold and `-XX:-ClassUnloadingWithConcurrentMark`. Each peer had one remark, which took them 0.8 and 6 ms, and the others 4.5 to 21. We left those two flags out. Without class unloading only a full collection frees compiled code, which a peer that runs for weeks needs, and remarks should now be rare.
+
+## Reads
+
+A rarely used path runs on cold caches. On separate machines the opening of a job took about 1 ms of its home's thread, and half of that was in RocksDB, which was asked for the same eight rows each time. The submission and the settlement read them again. `ColdReads` now keeps the last 64 KB that its rehearsals found, and follows the shard's writes.
+
+## Short tasks
+
+The first 130 fixes after 0.9.0 cost `short-tasks` nothing that we could see. These are thousands a second on 32 cores, in turn, with the seconds for which the host withheld CPUs in brackets:
+
+| 0.9.0 | 0b7b372a1 |
+| --- | --- |
+| 79.6 (4), 89.0 (9), 68.7 (365) | 85.5 (1), 36.3 (679), 72.5 (159) |
+
+Finding that a new task's key is new took 17 and 19% of the protocol threads, in two profiles of three peers on four cores. A call that waits in its lane's line at the intake now has other threads look its keys up meanwhile (`AbsentRows`). The shard drops what they found of any key that it writes, and the call waits for them for 20 ms at most. The small calls of a quiet lane, and those deep in a flood, look for themselves as before. That left 6%, and 1.5% for the bookkeeping. Those four cores were full, so their rate was the same: 38,700 before and 37,500 after, with 0.090 and 0.093 ms of CPU for a task in all.
+
+**A design that lost.** "Encode into a buffer that is used again" was in that last profile. Encoding took 8.6% of the protocol threads with it, and 8.3 and 10.3% without. It also needs an atomic field in code that is kept free of threads, so it is removed.
+
+## What stands in the way
+
+- **A start into a job takes ten hops and two syncs.** With hops of 1.15 ms and a launch of 2.7, that is over 15 ms before any peer has computed. The opening must be durable before the task is stored, or a home that fails could seal a job whose task then runs. To overlap the two commits, a shard must store a task as tentative, and a new owner must ask the home about it. That is not built.
+- **Check-ins and parcels are three fifths of what is left.** Fewer check-ins would detect failures later. Feeding two of five seats lazily would let one slow replica delay commits. Letting settlements wait would delay the ends of more jobs after a takeover. These were only reasoned about.
