@@ -30,8 +30,7 @@ final class IntakeLine {
   private static final int QUIET_CALL = 16;
   private static final int QUIET_UNCOMMITTED = 100;
 
-  // Fewer keys are not worth two changes of thread, and a flood's must not fill the other threads.
-  private static final int LEAST_KEYS_SOUGHT = 8;
+  /** A flood's keys must not fill the threads that seek them. */
   private static final int MOST_COST_SOUGHT = 4_000;
 
   /** The threads that seek keys may be busy with a slow disk. */
@@ -101,7 +100,7 @@ final class IntakeLine {
 
   /** Has other threads look up the keys of a call that is to be held, if that is worth it. */
   AbsentRows.@Nullable Search seekKeys(Shard shard, List<NewTask> tasks, Runnable onDone) {
-    if (tasks.size() < LEAST_KEYS_SOUGHT || heldCost > MOST_COST_SOUGHT) {
+    if (tasks.size() <= QUIET_CALL || heldCost > MOST_COST_SOUGHT) {
       return null;
     }
     List<byte[]> keys =
