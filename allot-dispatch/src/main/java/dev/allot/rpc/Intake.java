@@ -109,7 +109,8 @@ final class Intake {
     }
     int cost = NewTask.cost(tasks);
     boolean quiet = line.quietWith(cost);
-    var keys = quiet ? null : line.seekKeys(shard, tasks, this::advance);
+    // A loop that has time to spare is quicker by itself.
+    var keys = quiet || !rate.strict() ? null : line.seekKeys(shard, tasks, this::advance);
     Call call =
         new Call(id, shard, tasks, cost, loop.nowMicros(), loop.nowMs() + holdMs, keys, reply);
     open.add(id);

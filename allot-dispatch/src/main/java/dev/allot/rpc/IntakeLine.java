@@ -100,7 +100,7 @@ final class IntakeLine {
 
   /** Has other threads look up the keys of a call that is to be held, if that is worth it. */
   AbsentRows.@Nullable Search seekKeys(Shard shard, List<NewTask> tasks, Runnable onDone) {
-    if (tasks.size() <= QUIET_CALL || heldCost > MOST_COST_SOUGHT) {
+    if (heldCost > MOST_COST_SOUGHT) {
       return null;
     }
     List<byte[]> keys =
