@@ -53,7 +53,7 @@ The first 130 fixes after 0.9.0 cost `short-tasks` nothing that we could see. Th
 | --- | --- |
 | 79.6 (4), 89.0 (9), 68.7 (365) | 85.5 (1), 36.3 (679), 72.5 (159) |
 
-Finding that a new task's key is new took 17 and 19% of the protocol threads, in two profiles of three peers on four cores. A call that waits in its lane's line at the intake now has other threads look its keys up meanwhile (`AbsentRows`). The shard drops what they found of any key that it writes, and the call waits for them for 20 ms at most. The small calls of a quiet lane, and those deep in a flood, look for themselves as before. That left 6%, and 1.5% for the bookkeeping. Those four cores were full, so their rate was the same: 38,700 before and 37,500 after, with 0.090 and 0.093 ms of CPU for a task in all.
+Finding that a new task's key is new took 17 and 19% of the protocol threads, in two profiles of three peers on four cores. On a busy loop, a call that waits in its lane's line at the intake now has other threads look its keys up meanwhile (`AbsentRows`). The shard drops what they found of any key that it writes, and the call waits for them for 20 ms at most. At first idle loops did so too, which only delayed their calls, and failed three stories. The small calls of a quiet lane, and those deep in a flood, look for themselves as before. That left 6%, and 1.5% for the bookkeeping. Those four cores were full, so their rate was the same: 38,700 before and 37,500 after, with 0.090 and 0.093 ms of CPU for a task in all.
 
 **A design that lost.** "Encode into a buffer that is used again" was in that last profile. Encoding took 8.6% of the protocol threads with it, and 8.3 and 10.3% without. It also needs an atomic field in code that is kept free of threads, so it is removed.
 

@@ -75,10 +75,14 @@ public final class ColdReads {
         _ -> work.run());
   }
 
-  /** For a chore that comes again anyway. If it answers false, it has begun to read the rows. */
+  /**
+   * For a chore that comes again anyway. If it answers false, it has begun to read the rows. It
+   * keeps none.
+   */
   public boolean inMemory(Runnable reads) {
     List<Store.Read> misses = rehearse(reads);
-    trim();
+    found.clear();
+    foundBytes = 0;
     readAhead(misses);
     return misses.isEmpty();
   }
