@@ -60,6 +60,8 @@ public final class Claims {
   /** A zone may be removed in one view. */
   private static final int FENCED_IN_A_STEP = 64;
 
+  private static final int CHECKED_IN_A_COMMIT = 128;
+
   private final ShardState state;
   private final ShardBacklog backlog;
   private final Results results;
@@ -419,8 +421,22 @@ public final class Claims {
 
   /** After a takeover, nothing is known of which assignments arrived. */
   public void checkAll() {
-    state.claims.values().stream().filter(Claim::holdsSlots).forEach(this::check);
+    checkNewest(state.claims.values().stream().filter(Claim::holdsSlots).toList());
     state.claims.values().forEach(this::pauseIfSuspect);
+  }
+
+  /** Each check may be a message to another worker, and a commit sends all its own in one step. */
+  private void checkNewest(List<Claim> inherited) {
+    int older = Math.max(0, inherited.size() - CHECKED_IN_A_COMMIT);
+    for (Claim claim : inherited.subList(older, inherited.size())) {
+      Claim now = state.claims.get(claim.task());
+      if (now != null && now.number() == claim.number() && now.holdsSlots()) {
+        check(now);
+      }
+    }
+    if (older > 0) {
+      state.cache.batch.afterCommit(() -> checkNewest(inherited.subList(0, older)));
+    }
   }
 
   /** Its owner may be what it takes down next, so every new owner takes up this pause. */

@@ -13,6 +13,7 @@ import dev.allot.gateway.PoolApi;
 import dev.allot.membership.message.MembershipFact.ViewInstalled;
 import dev.allot.shard.ShardFacts;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.Fabric;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.lang.management.ManagementFactory;
@@ -114,9 +115,19 @@ final class FleetCosts implements Observer {
         campus.pool.retire(requireNonNull(lastToCommit));
         measure(name, 20);
       }
+      case "cut" -> {
+        campus.pool.hosts().stream()
+            .filter(host -> host.group().zone().equals(Campus.ZONES.getLast()))
+            .forEach(host -> campus.log.cutOff.add(host.machine()));
+        Fabric.Split split = campus.world.network().split(campus.log.cutOff);
+        measure(name, 25);
+        split.heal();
+        campus.log.cutOff.clear();
+        measure("return", 20);
+      }
       case "vanish" -> {
         campus.workers().forEach(campus.pool::retire);
-        IntStream.range(0, 6).forEach(_ -> measure(name, 10));
+        IntStream.range(0, 3).forEach(_ -> measure(name, 10));
       }
       default -> throw new IllegalArgumentException("no such phase: " + name);
     }

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Task;
+import dev.allot.env.Address;
+import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
 import dev.allot.membership.message.MembershipFact.ViewInstalled;
 import dev.allot.shard.ShardFacts;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.workload.format.Workload;
@@ -69,6 +72,31 @@ class FleetViewStoriesTest {
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
+  @Test
+  void aNewOwnerAsksAboutItsClaimsAFewAtATime() {
+    Stage stage = poolOf(1, 600);
+    List<String> ids = stage.submit(600, sleep("a", 20_000));
+    stage.world.runForMs(3_000);
+    List<Integer> asked = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof WorkerMessage.Orders orders) {
+              asked.add(orders.checks().size());
+            }
+          }
+        });
+
+    stage.replicas(0).getFirst().machine().crash();
+    stage.world.runForMs(900);
+
+    assertThat(asked).allMatch(checks -> checks <= 128);
+    assertThat(asked.stream().mapToInt(checks -> checks).sum()).isGreaterThanOrEqualTo(600);
+    stage.world.runForMs(25_000);
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
   /** Counts the claims that each step takes from removed workers. */
   private static final class FencedInSteps implements Observer {
     final List<Long> fenced = new ArrayList<>();
@@ -105,7 +133,7 @@ class FleetViewStoriesTest {
 
   private static Stage poolOf(int workers, int slots) {
     var fleet = new Workload.Group(workers, slots, List.of(), "", null, 0, Map.of(), true);
-    return new Stage(1, Map.of("a", lane(1)), peers(3, 0), fleet);
+    return new Stage(1, Map.of("a", lane(1)), peers(4, 0), fleet);
   }
 
   private static List<SimulatedHost> workers(Stage stage) {
