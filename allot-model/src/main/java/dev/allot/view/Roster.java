@@ -33,12 +33,7 @@ public final class Roster {
   private final int trusted;
 
   /** The entries that one roster has and a later one lacks, and the other way round. */
-  public record Change(List<Member> before, List<Member> after) {
-    /** Those that came, went or changed. */
-    public Stream<PeerId> ids() {
-      return Stream.concat(before.stream(), after.stream()).map(Member::id).distinct();
-    }
-  }
+  public record Change(List<Member> before, List<Member> after) {}
 
   private Roster() {
     members = inOrderOfId(_ -> true);

@@ -1,7 +1,9 @@
 package dev.allot.view;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,14 +16,19 @@ import java.util.function.ToLongFunction;
  * made by copying arrays, and looks at no member that stays.
  */
 public final class SortedMembers {
+  private static final Comparator<Arrival> ORDER =
+      (one, other) ->
+          one.key != other.key
+              ? Long.compare(one.key, other.key)
+              : Long.compare(one.member.id().bits(), other.member.id().bits());
+
   private final Predicate<Member> test;
   private final ToLongFunction<Member> keyOf;
   private final long[] keys;
   private final long[] ids;
   private final Member[] members;
 
-  /** At one place, those that come are put before the one that goes. */
-  private record Edit(int place, boolean goes, long key, Member member) {}
+  private record Arrival(int place, long key, Member member) {}
 
   /** It has no members yet. */
   public SortedMembers(Predicate<Member> test, ToLongFunction<Member> keyOf) {
@@ -38,42 +45,53 @@ public final class SortedMembers {
 
   /** Those that go must have come before. A member that changes is in both collections. */
   public SortedMembers replace(Collection<Member> going, Collection<Member> coming) {
-    List<Edit> edits = new ArrayList<>();
-    going.stream().filter(test).forEach(member -> edits.add(edit(member, true)));
-    int gone = edits.size();
-    coming.stream().filter(test).forEach(member -> edits.add(edit(member, false)));
-    if (edits.isEmpty()) {
+    BitSet gone = new BitSet();
+    for (Member member : Iterables.filter(going, test::test)) {
+      gone.set(placeOf(keyOf.applyAsLong(member), member));
+    }
+    List<Arrival> arrivals = new ArrayList<>();
+    for (Member member : Iterables.filter(coming, test::test)) {
+      long key = keyOf.applyAsLong(member);
+      arrivals.add(new Arrival(placeOf(key, member), key, member));
+    }
+    if (gone.isEmpty() && arrivals.isEmpty()) {
       return this;
     }
-    edits.sort(
-        Comparator.comparingInt(Edit::place)
-            .thenComparing(Edit::goes)
-            .thenComparingLong(Edit::key)
-            .thenComparingLong(edit -> edit.member.id().bits()));
-    SortedMembers next = new SortedMembers(test, keyOf, size() + edits.size() - 2 * gone);
+    SortedMembers next =
+        new SortedMembers(test, keyOf, size() - gone.cardinality() + arrivals.size());
     int from = 0;
     int to = 0;
-    for (Edit edit : edits) {
-      copy(from, edit.place - from, next, to);
-      to += edit.place - from;
-      from = edit.goes ? edit.place + 1 : edit.place;
-      if (!edit.goes) {
-        next.keys[to] = edit.key;
-        next.ids[to] = edit.member.id().bits();
-        next.members[to++] = edit.member;
-      }
+    arrivals.sort(ORDER);
+    for (Arrival arrival : arrivals) {
+      to = copyAllBut(gone, from, arrival.place, next, to);
+      from = arrival.place;
+      next.keys[to] = arrival.key;
+      next.ids[to] = arrival.member.id().bits();
+      next.members[to++] = arrival.member;
     }
-    copy(from, size() - from, next, to);
+    copyAllBut(gone, from, size(), next, to);
     return next;
   }
 
-  private Edit edit(Member member, boolean goes) {
-    long key = keyOf.applyAsLong(member);
+  /** Its own place, or that of the first member that it would come before. */
+  private int placeOf(long key, Member member) {
     int place = firstFrom(key);
     while (place < size() && keys[place] == key && ids[place] < member.id().bits()) {
       place++;
     }
-    return new Edit(place, goes, key, member);
+    return place;
+  }
+
+  /** Answers the place after the last that it has filled. */
+  private int copyAllBut(BitSet gone, int from, int end, SortedMembers next, int to) {
+    while (from < end) {
+      int gap = gone.nextSetBit(from);
+      int length = (gap < 0 ? end : Math.min(gap, end)) - from;
+      copy(from, length, next, to);
+      to += length;
+      from += length + 1;
+    }
+    return to;
   }
 
   private void copy(int from, int length, SortedMembers next, int to) {

@@ -39,7 +39,7 @@ class NextRosterTest {
       change.before().forEach(replayed::remove);
       replayed.addAll(change.after());
       assertThat(replayed).containsExactlyInAnyOrderElementsOf(roster.all());
-      assertThat(roster.since(past.getLast()).ids()).hasSizeLessThan(6);
+      assertThat(roster.since(past.getLast()).before()).hasSizeLessThan(6);
       past.add(roster);
     }
   }

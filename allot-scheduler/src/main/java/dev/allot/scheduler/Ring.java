@@ -100,7 +100,7 @@ public final class Ring {
     }
     counts = last.counts;
     steps.addAll(last.steps);
-    steps.add(new RingStep(last.byPlace(change.before()), byPlace(change.after())));
+    steps.add(new RingStep(last.byPlace(change.before(), this), byPlace(change.after(), last)));
     if (steps.size() > MAX_STEPS_REMEMBERED) {
       steps.removeFirst();
     }
@@ -128,9 +128,15 @@ public final class Ring {
     return member.takesTasks() && member.slots() > 0;
   }
 
-  private SortedMap<Integer, Member> byPlace(List<Member> members) {
+  /** It leaves out those that the other ring has with no change but of their plans to stop. */
+  private SortedMap<Integer, Member> byPlace(List<Member> members, Ring other) {
     SortedMap<Integer, Member> placed = new TreeMap<>();
-    Iterables.filter(members, Ring::takes).forEach(peer -> placed.put(placeOf(peer.id()), peer));
+    for (Member peer : Iterables.filter(members, Ring::takes)) {
+      int there = other.placeOf(peer.id());
+      if (there < 0 || !other.at(there).planning(peer.plannedStop()).equals(peer)) {
+        placed.put(placeOf(peer.id()), peer);
+      }
+    }
     return placed;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.task.Shape;
 import dev.allot.view.Member;
+import dev.allot.view.PlannedStop;
 import dev.allot.view.Roster;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,7 @@ class NextRingTest {
                 "",
                 old.state()));
       }
+      fleet.set(view % 200, fleet.get(view % 200).planning(PlannedStop.none(view)));
       followed = followed.next(Roster.EMPTY.with(fleet, List.of()), List.of());
       for (Shape shape : shapes) {
         if (random.nextInt(1 + 3 * shapes.indexOf(shape)) == 0) {

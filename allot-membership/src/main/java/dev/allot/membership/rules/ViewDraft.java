@@ -65,6 +65,11 @@ public final class ViewDraft {
   private final Set<NodeId> nodesTaken = new HashSet<>();
   private final List<Amendment> amendments = new ArrayList<>();
 
+  /** Those that changed since {@link #listed} was made. */
+  private final Set<PeerId> unlisted = new LinkedHashSet<>();
+
+  private Roster listed;
+
   // Both count only the stable members.
   private int size;
   private int trusted;
@@ -75,6 +80,7 @@ public final class ViewDraft {
   public ViewDraft(AgreedView base, long wallMs) {
     this.base = base;
     this.wallMs = wallMs;
+    listed = base.roster();
     size = base.roster().stable().size();
     trusted = base.roster().trusted();
   }
@@ -139,17 +145,21 @@ public final class ViewDraft {
     if (member != null && member.state() != state) {
       Member marked = member.in(state, wallMs);
       trusted += trust(marked) - trust(member);
-      changed.put(id, marked);
+      change(marked);
     }
   }
 
-  /** Replaces a member's entry with one that is trusted as much. */
+  /** Replaces a member's entry. The caller sees to any change of trust. */
   void change(Member member) {
     changed.put(member.id(), member);
+    unlisted.add(member.id());
   }
 
   Roster roster() {
-    return base.roster().with(changed.values(), removed);
+    List<Member> present = unlisted.stream().map(changed::get).filter(Objects::nonNull).toList();
+    listed = listed.with(present, unlisted);
+    unlisted.clear();
+    return listed;
   }
 
   boolean admitsSuccessorOf(Member peer) {
@@ -171,7 +181,7 @@ public final class ViewDraft {
   public void markStopping(PeerId id) {
     Member member = member(id);
     if (member != null && !member.stopping()) {
-      changed.put(id, member.asStopping());
+      change(member.asStopping());
     }
   }
 
@@ -220,6 +230,7 @@ public final class ViewDraft {
     trusted -= trust(member);
     changed.remove(member.id());
     removed.add(member.id());
+    unlisted.add(member.id());
   }
 
   /** Admits the applicant in place of its predecessors, unless the request could be stale. */
@@ -344,7 +355,7 @@ public final class ViewDraft {
   private void add(Member newcomer) {
     nodesTaken.add(newcomer.node());
     disksTaken.add(newcomer.disk());
-    changed.put(newcomer.id(), newcomer);
+    change(newcomer);
     size += count(newcomer);
     trusted += trust(newcomer);
   }
@@ -394,19 +405,18 @@ public final class ViewDraft {
         case AccountsRefused(PeerId peer, List<String> accounts) -> {
           Member member = member(peer);
           if (member != null && !member.refusedAccounts().equals(accounts)) {
-            changed.put(peer, member.refusing(accounts));
+            change(member.refusing(accounts));
           }
         }
         case OwnUrl(PeerId peer, String url) -> {
           Member member = member(peer);
           if (member != null && member.ownUrl() == null) {
-            changed.put(peer, member.servingAt(url));
+            change(member.servingAt(url));
           }
         }
         case ReliefChange change -> relieve(change);
         case StopAmendment _ -> {}
-        case ProbationChange change ->
-            probation.allowed(change, wallMs).forEach(peer -> changed.put(peer.id(), peer));
+        case ProbationChange change -> probation.allowed(change, wallMs).forEach(this::change);
         case ShardAmendment ofShard -> ofShards.add(ofShard);
         case ConfigAmendment asked -> {
           ConfigAmendment change = voidIfUnspoken(asked);
@@ -501,8 +511,7 @@ public final class ViewDraft {
       return asked;
     }
     int level = change.parts().level();
-    return base.roster().with(changed.values(), removed).all().stream()
-            .allMatch(member -> member.release().speaks(level))
+    return roster().all().stream().allMatch(member -> member.release().speaks(level))
         ? asked
         : new ConfigAmendment.Revised(change.fromRevision(), 0, Revision.EMPTY);
   }
@@ -649,7 +658,7 @@ public final class ViewDraft {
       if (member != null
           && member.cordoned()
               != (halting || member.plannedStop().hasTurn() || poolConfig.cordons(member))) {
-        changed.put(member.id(), member.withCordon(!member.cordoned()));
+        change(member.withCordon(!member.cordoned()));
       }
     }
   }

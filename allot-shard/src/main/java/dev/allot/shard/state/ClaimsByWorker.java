@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.env.PeerId;
 import dev.allot.shard.model.Claim;
 import dev.allot.task.TaskRef;
+import dev.allot.view.Member;
 import dev.allot.view.Roster;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -56,7 +57,12 @@ final class ClaimsByWorker {
   Set<PeerId> follow(Roster next) {
     Set<PeerId> concerned = unseen;
     unseen = new LinkedHashSet<>();
-    next.since(roster).ids().filter(held::containsKey).forEach(concerned::add);
+    for (Member was : next.since(roster).before()) {
+      boolean wasTrusted = was.state() != Member.State.SUSPECT;
+      if (held.containsKey(was.id()) && !(wasTrusted && next.trusts(was.id()))) {
+        concerned.add(was.id());
+      }
+    }
     roster = next;
     // Their fence may have to wait for room in a batch.
     concerned.stream()

@@ -68,8 +68,8 @@ enum PlantedBug {
       Promise.RECOVERY),
   MISS_A_REMOVAL_THAT_FOLLOWS_A_SUSPICION(
       "shard/state/ClaimsByWorker",
-      ".filter(held::containsKey).forEach(concerned::add)",
-      ".filter(roster::trusts).forEach(concerned::add)",
+      "!(wasTrusted && next.trusts(was.id()))",
+      "wasTrusted != next.trusts(was.id())",
       Promise.RECOVERY),
   PARK_NOTHING(
       "shard/claim/Claims", "if (adoptions.park(claim)) {", "if (false) {", Promise.PROGRESS),
