@@ -31,4 +31,4 @@ One walk over what a global holds serves both generators and tables, and replace
 
 The program that goes with each task grew from 10,074 bytes to 10,933, and a call of 250 KB no longer fitted. Short names for its constants, and no repeated imports, brought it to 10,591.
 
-**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, so its job fails only if it has not ended by then. A library's own settings have no baseline to compare with.
+**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, and its job fails only when the value is read, so a follower may have started by then. Keeping the job open until that moment would leave it open whenever its program is killed. A library's own settings have no baseline to compare with.

@@ -16,6 +16,6 @@ A model tester of clients found both.
 
 Three other ways were only reasoned about. Tracing sees the `SystemExit` itself, but slows the whole program. `sys.monitoring` needs Python 3.12. glibc's `on_exit` has the code, but only after Python has gone, so another process would have to close the job.
 
-The price is that a bare `raise SystemExit(0)` or `exit()` with no `shutdown` fails the job, with a warning, as its code is unknown. A program that catches its trouble and then goes on, or shuts the executor down, has said that the job is whole.
+The price is that a bare `raise SystemExit(0)` or `exit()` with no `shutdown` fails the job, with a warning, as its code is unknown. So does `sys.exit(main())` if only `main` imports allot. A program that catches its trouble and then goes on, or shuts the executor down, has said that the job is whole.
 
 **Tests.** `test_executor_job.py`.

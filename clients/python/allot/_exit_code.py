@@ -38,5 +38,8 @@ def has_failed() -> bool:
     # At a prompt, an exception does not end the program.
     if _program is None or _program is _main_frame() or hasattr(sys, "ps1"):
         return False
+    # A greenlet has a stack of its own.
+    if "greenlet" in sys.modules and threading.main_thread().is_alive():
+        return False
     has_returned = dis.opname[_program.f_code.co_code[_program.f_lasti]].startswith("RETURN_")
     return hasattr(sys, "last_value") or not (has_returned or _exits_with_zero)

@@ -1,10 +1,12 @@
 """An executor's job ends only when its program has no more calls, and succeeds only with all."""
 
 import contextlib
+import os
 import time
+import unittest
 from collections.abc import Iterator
 
-from allot import Client, Executor, TaskRequest
+from allot import AllotError, Client, Executor, TaskRequest
 from tests.test_executor import PATIENCE_S
 from tests.test_shared_processes import SharingTestCase
 
@@ -59,6 +61,15 @@ class ExecutorJobTest(SharingTestCase):
         job = executor.job
         del executor
         self.assertEqual(self.state_of(job), "succeeded")
+
+    @unittest.expectedFailure  # A job is closed once its calls are sent, and not once judged.
+    def test_a_call_that_only_its_caller_can_refuse_keeps_the_job_from_succeeding(self) -> None:
+        (self.scratch / "settings").touch()
+        with contextlib.chdir(self.scratch), self.executor() as executor:
+            values = executor.map(os.path.exists, ["settings"])
+        first = self.state_of(executor.job)
+        self.assertRaises(AllotError, list, values)
+        self.assertEqual(first, "failed")
 
     def test_an_executor_may_live_inside_an_except_block(self) -> None:
         try:
