@@ -16,6 +16,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | warden-6 and vault-4, in part | [A killed peer's sweep blocks files](restart-in-a-sweep-blocked-files.md), and [one object can shut the store](one-unreadable-output-shut-the-store.md). | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
+| | [A job fails late for a call that its caller refuses.](../checks-after-a-call.md) | `test_executor_job.py` |
 | Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds in its folder](calls-lost-their-working-folder.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
 | client-2, client-9 and client-14 of 0.9.0, Q21 | [A limited job loses its order.](limited-jobs-lose-their-order.md) | `LostOrderStoriesTest`, `test_open_bugs.py` |
 | Q22, Q23, Q62 | [Job ids outgrow 32 bits, a late cancel ends newer work, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `LateJobChangeStoriesTest`, `KernelLimitsTest` |
