@@ -8,6 +8,7 @@ import dev.allot.shard.store.LaneTurns;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /** A call about jobs, on its way through its lane's {@link LaneTurns}. */
 final class JobCall {
@@ -15,6 +16,9 @@ final class JobCall {
   private static final long LONGEST_WAIT_TO_OPEN_MS = 1_000;
 
   private static final int FEW_JOBS = 16;
+
+  /** Somebody waits for the start of so few, in a lane that has no more than that waiting. */
+  private static final int FEW_TASKS = 16;
 
   private final Shard shard;
   private final Request request;
@@ -41,12 +45,33 @@ final class JobCall {
     cameAtMs = shard.scope().nowMs();
   }
 
-  void join() {
+  /** Takes the number of tasks that each lane has waiting in the pool. */
+  void join(IntToLongFunction waitingTasks) {
+    if (isForFewTasks()
+        && waitingTasks.applyAsLong(lane()) <= FEW_TASKS
+        && shard.turns().tryNow(lane(), what(), this::prepare)) {
+      return;
+    }
     if (endsWork()) {
       shard.turns().takeFirst(lane(), what(), this::prepare);
     } else {
       shard.turns().take(lane(), what(), this::begin);
     }
+  }
+
+  private boolean isForFewTasks() {
+    return jobs.size() == 1
+        && switch (request) {
+          case Request.OpenJobs open ->
+              few(open.jobs().getFirst().tasks(), open.jobs().getFirst().awaited());
+          case Request.SettleJobs settle ->
+              few(settle.jobs().getFirst().accepted(), settle.jobs().getFirst().duplicates());
+          default -> false;
+        };
+  }
+
+  private static boolean few(List<?> some, List<?> others) {
+    return some.size() + others.size() <= FEW_TASKS;
   }
 
   /** A cancel or a close begins by reading its job and that job's first reruns. */

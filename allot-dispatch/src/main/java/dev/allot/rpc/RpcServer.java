@@ -82,7 +82,8 @@ public final class RpcServer {
     List<JobRef> jobs = Rehearsals.jobsOf(call.request(), router.view().poolConfig().lanes());
     if (!jobs.isEmpty()
         || (call.request() instanceof Request.Deliver mail && !mail.letters().isEmpty())) {
-      new JobCall(shard, call.request(), jobs, reply, mayServe, serve).join();
+      new JobCall(shard, call.request(), jobs, reply, mayServe, serve)
+          .join(dispatcher.load()::waitingTasks);
       return;
     }
     Runnable answer =

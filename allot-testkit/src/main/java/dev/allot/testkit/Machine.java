@@ -133,6 +133,17 @@ public final class Machine {
     }
   }
 
+  /** From now on, its process always has such a step of bulk work for this owner. */
+  public void keepBusyInBulk(Object owner, long stepMicros) {
+    Runnable step =
+        () -> {
+          occupyMicros(stepMicros);
+          keepBusyInBulk(owner, stepMicros);
+        };
+    ProcessLoop loop = requireNonNull(endpoint).loop();
+    loop.inBulk(owner, step);
+  }
+
   /** Whether it has a process, paused or not. */
   public boolean running() {
     return endpoint != null;

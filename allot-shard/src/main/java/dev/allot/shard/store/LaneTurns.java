@@ -1,5 +1,7 @@
 package dev.allot.shard.store;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.env.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +22,9 @@ public final class LaneTurns {
 
   private static final int STEPS_IF_CROWDED = 8;
 
+  /** A lane may skip the line so often in a second, which is a few percent of the loop's time. */
+  static final int STEPS_AT_ONCE = 200;
+
   /** A lane has one turn at all the shards of a peer. */
   private record Owner(int lane) {}
 
@@ -39,6 +44,8 @@ public final class LaneTurns {
   private final ShardCosts costs;
   private final Loop loop;
   private final Map<Integer, Line> lines = new HashMap<>();
+  private final Multiset<Integer> skipped = HashMultiset.create();
+  private long skippedInSecond;
 
   /** The loop must close with the shard. */
   public LaneTurns(int shard, ShardBatch batch, ShardCosts costs, Loop loop) {
@@ -50,6 +57,22 @@ public final class LaneTurns {
 
   public void take(int lane, String what, Runnable work) {
     join(lane).others.addLast(new Step(what, work));
+  }
+
+  /**
+   * Runs a small step that a start waits for, unless the lane has had too many. Among a thousand
+   * busy lanes, its turns would come more seldom than its tasks.
+   */
+  public boolean tryNow(int lane, String what, Runnable work) {
+    if (skippedInSecond != loop.nowMs() / 1_000) {
+      skippedInSecond = loop.nowMs() / 1_000;
+      skipped.clear();
+    }
+    boolean may = batch.hasRoom() && skipped.add(lane, 1) < STEPS_AT_ONCE;
+    if (may) {
+      meter(lane, what, () -> batch.guarded(work));
+    }
+    return may;
   }
 
   /** For the next step of work that has begun. */

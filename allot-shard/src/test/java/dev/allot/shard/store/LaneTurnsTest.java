@@ -38,6 +38,18 @@ class LaneTurnsTest {
   }
 
   @Test
+  void aLaneSkipsTheLineOnlySoOftenInASecond() {
+    for (int i = 0; i < 2 * LaneTurns.STEPS_AT_ONCE; i++) {
+      turns.tryNow(a, "requests", () -> done.add("request"));
+    }
+
+    assertThat(done).hasSize(LaneTurns.STEPS_AT_ONCE);
+    assertThat(turns.tryNow(b, "requests", () -> {})).isTrue();
+    loop.runForMs(1_000);
+    assertThat(turns.tryNow(a, "requests", () -> {})).isTrue();
+  }
+
+  @Test
   void aLaneWhoseStepsAreLongIsNamedForAMinute() {
     for (int i = 0; i < 5; i++) {
       turns.meter(

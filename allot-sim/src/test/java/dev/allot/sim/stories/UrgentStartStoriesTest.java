@@ -14,8 +14,11 @@ import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lane within its share has its tasks started on the workers that are quick now. */
@@ -37,6 +40,24 @@ class UrgentStartStoriesTest {
 
     assertThat(trickle(slots)).doesNotContain(joiner.machine());
     assertThat(stage.runs(run -> run.machine().equals(joiner.machine()))).hasSizeGreaterThan(SLOTS);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "job")
+  void aStartWaitsForNoTurnAmongAThousandOwnersOfBulkWork(@Nullable String job) {
+    stage.submit(1, command("quick", 0.05).job(job).build());
+    for (SimulatedHost host : stage.pool.stableHosts()) {
+      Machine machine = host.machine();
+      machine.run(() -> IntStream.range(0, 1_000).forEach(i -> machine.keepBusyInBulk(i, 500)));
+    }
+    stage.world.runForMs(1_000);
+
+    for (int task = 0; task < 5; task++) {
+      long fromMs = stage.world.nowMs();
+      stage.submit(1, command("quick", 0.05).job(job).build());
+      assertThat(stage.world.nowMs() - fromMs).isLessThan(100);
+    }
   }
 
   @Test
