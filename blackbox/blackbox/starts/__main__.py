@@ -17,7 +17,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 from functools import partial
 from pathlib import Path
@@ -36,7 +36,7 @@ TRICKLES_OF_A_KIND = 3
 SHARE_TO_SPARE = 1.25
 LARGEST_SHARE = 0.95
 LEAST_WAITING = 20
-TOKENS_AT_ONCE = 16
+MOST_TOKENS = 100
 PEERS_PINGED = 8
 PINGS_OF_EACH = 25
 PING_EVERY_S = 0.02
@@ -179,13 +179,13 @@ def make_teams(admin: PlainClient, others: dict[str, float], job_part: float) ->
     lanes = {lane: {"weight": weight} for lane, weight in weights.items()}
     admin.call("PUT", "/v1/lanes?force=true", {"lanes": lanes})
     run = time.time_ns()
-
-    def token(lane: str) -> str:
-        made = admin.call("POST", "/v1/tokens", {"name": f"{lane}-{run}", "lane": lane})
-        return str(made["token"])
-
-    with ThreadPoolExecutor(TOKENS_AT_ONCE) as threads:
-        return dict(zip(lanes, threads.map(token, lanes), strict=True))
+    return {
+        lane: admin.call("POST", "/v1/tokens", {"name": f"{lane}-{run}", "lane": lane})["token"]
+        # A large pool makes about five tokens a second, so its small teams share the admin's.
+        if len(lanes) <= MOST_TOKENS or weights[lane] >= 1
+        else os.environ["ALLOT_TOKEN"]
+        for lane in lanes
+    }
 
 
 def round_trips_s(site: Site) -> list[float]:
