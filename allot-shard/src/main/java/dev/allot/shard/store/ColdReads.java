@@ -24,8 +24,8 @@ public final class ColdReads {
   /** Beyond this a read waits, which slows the peer to the pace of its disk. */
   private static final int MOST_WAITING = 2_000;
 
-  /** Enough for the rows of a few busy jobs, of which each request reads eight. */
-  private static final int MOST_BYTES_KEPT = 64 << 10;
+  /** A shard's part of a thousand busy jobs, whose requests each read eight rows. */
+  private static final int MOST_BYTES_KEPT = 256 << 10;
 
   private static final long BYTES_OF_AN_ENTRY = 200;
 

@@ -67,9 +67,9 @@ class KnownRowsTest {
 
   @Test
   void aRowThatHasGrownLargeIsNotKept() {
-    batch.cold.before(() -> batch.read(A), () -> store(A, "x".repeat(100_000)));
+    batch.cold.before(() -> batch.read(A), () -> store(A, "x".repeat(300_000)));
 
-    assertThat(batch.get(A, String.class)).hasSize(100_000);
+    assertThat(batch.get(A, String.class)).hasSize(300_000);
     assertThat(log.rowsRead).isEqualTo(2);
   }
 
