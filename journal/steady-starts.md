@@ -37,9 +37,9 @@ Counted in the simulator, with one seed: nine stable peers, 4,000 workers, and 1
 
 ## The collector
 
-On separate machines, G1 paused 0.9.0's stable peers for 11 ms every 1.5 s, and for 20 ms more at each remark. It kept a heap of 237 MB around 90 MB of live data, so it marked again every 4 s. It grows a heap only while pauses take over 1% of the time, and so settles there. A peer with `--slots 0` now keeps five times what is live, with up to 384 MB young. That costs memory. With 10,000 workers a stable peer then took 1.6 to 1.8 GB, where an earlier run had 0.8 to 1.45, and the last pauses of one peer took 4 to 7 ms, where that run's median was 16. Those were other machines, and much else had changed.
+On separate machines, G1 paused 0.9.0's stable peers for 11 ms every 1.5 s, and for 20 ms more at each remark. It kept a heap of 237 MB around 90 MB of live data, so it marked again every 4 s. It grows a heap only while pauses take over 1% of the time, and so settles there. A peer with `--slots 0` now keeps five times what is live, with up to 384 MB young. That costs memory. With 10,000 workers a stable peer then took 1.6 to 1.8 GB, where an earlier run had 0.8 to 1.45, and its young pauses had a median of 7.7 ms and a p99 of 33, where that run's pauses had 16 and 62. Each peer still had about 22 remarks, of 16 ms at the median. Those were other machines, and much else had changed.
 
-In one pool of 1,200 workers, two peers with those flags had 26 and 33 young pauses in their two minutes, and three without them had 46 to 53. The two also had a lower tenuring threshold and `-XX:-ClassUnloadingWithConcurrentMark`. Each peer had one remark, which took them 0.8 and 6 ms, and the others 4.5 to 21. We left those two flags out. Without class unloading only a full collection frees compiled code, which a peer that runs for weeks needs, and remarks should now be rare.
+In one pool of 1,200 workers, two peers with those flags had 26 and 33 young pauses in their two minutes, and three without them had 46 to 53. The two also had a lower tenuring threshold and `-XX:-ClassUnloadingWithConcurrentMark`. Each peer had one remark, which took them 0.8 and 6 ms, and the others 4.5 to 21. We left those two flags out. Without class unloading only a full collection frees compiled code, which a peer that runs for weeks needs.
 
 ## Reads
 
