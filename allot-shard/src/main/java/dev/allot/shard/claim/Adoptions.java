@@ -104,7 +104,10 @@ public final class Adoptions {
     // A new owner only guesses when the worker fell silent, by more than a kept run's age.
     long untilMs =
         heir == Claim.Heir.UNKNOWN ? state.suspectedAtMs.getOrDefault(worker, nowMs) : nowMs;
-    long ranMs = Math.min(untilMs - claim.grantedAtMs(), state.mostAgeMs(claim));
+    // The date may have jumped either way since the grant, but the shard's age has not.
+    long leastMs =
+        state.servedSinceMs(claim.custody().grantedAtAgeMs()) - Math.abs(nowMs - untilMs);
+    long ranMs = Math.min(Math.max(untilMs - claim.grantedAtMs(), leastMs), state.mostAgeMs(claim));
     if (hasLeftForGood(worker, heir) || state.patienceMs(claim, ranMs, heir) == 0) {
       return false;
     }

@@ -412,9 +412,6 @@ class AdoptionStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a run's age is taken from the date",
-      withExceptions = AssertionError.class)
   void itIsWaitedForThoughTheDateHasJumpedBack() {
     String id = start(ONCE);
     stage.world.machines().forEach(machine -> machine.moveWallClockMs(-3_600_000));
