@@ -8,6 +8,6 @@
 
 **Fix.** It covers output too. A backup reads an object alone if it cannot learn its size, and that read tells a bad object from an outage.
 
-**Still open.** A HEAD that fails for one key during a send still counts as an outage, as `SweepFaultsTest.aPieceWhoseSizeCannotBeReadShutsNothing` shows. By reading, so does a pin that cannot be read. Taking such a piece for absent would mend a resend, but a throttled bucket would then have submissions refused as invalid.
+**The rest.** A HEAD that failed for one key during a send still counted as an outage, and so did a pin that could not be read. Both are now told from an outage in the same way. Their callers wait as before, since taking such a piece for absent would have a throttled bucket refuse submissions as invalid. But the store serves all others. `SweepFaultsTest.aPieceWhoseSizeCannotBeReadShutsNothing` was expected to fail, and passes. No test has a pin.
 
 **Test.** `StoredOutputTest.oneUnreadableOutputNeitherShutsTheStoreNorEndsABackup`, which failed with the first half of the fix undone. The tester's script held.

@@ -39,9 +39,15 @@ final class CheckedRead {
 
   /** A plain read, which tells an {@link Unreadable} object from an outage by the store's mark. */
   static byte @Nullable [] apartFromOutage(ObjectStore store, String key) throws IOException {
+    return apartFromOutage(store, key, () -> store.get(key));
+  }
+
+  /** The same for any call that only reads that object. */
+  static <T extends @Nullable Object> T apartFromOutage(
+      ObjectStore store, String key, WatchedStore.Call<T> read) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
-        return store.get(key);
+        return read.make();
       } catch (IOException | RuntimeException e) {
         if (Thread.currentThread().isInterrupted() || store.get(ObjectStore.MARK) == null) {
           throw e;

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,16 +253,33 @@ final class WatchedStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    boolean ofTasks =
-        key.contains("/pieces/") || key.contains("/sets/") || key.contains("/output/");
-    return call(() ->
-            Optional.ofNullable(ofTasks ? CheckedRead.apartFromOutage(store, key) : store.get(key)))
-        .orElse(null);
+    Call<byte @Nullable []> get = () -> store.get(key);
+    return key.contains("/pins/") ? readOrWait(key, get) : read(key, get);
   }
 
   @Override
   public @Nullable Long size(String key) throws IOException {
-    return call(() -> Optional.ofNullable(store.size(key))).orElse(null);
+    return readOrWait(key, () -> store.size(key));
+  }
+
+  /** Its caller must wait as in an outage, but the store serves all others. */
+  private <T> @Nullable T readOrWait(String key, Call<@Nullable T> read) throws IOException {
+    try {
+      return read(key, read);
+    } catch (CheckedRead.Unreadable e) {
+      throw new FileSupply.Away(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private <T> @Nullable T read(String key, Call<@Nullable T> read) throws IOException {
+    return call(() ->
+            Optional.ofNullable(
+                isOfTasks(key) ? CheckedRead.apartFromOutage(store, key, read) : read.make()))
+        .orElse(null);
+  }
+
+  private static boolean isOfTasks(String key) {
+    return Stream.of("/pieces/", "/sets/", "/output/", "/pins/").anyMatch(key::contains);
   }
 
   @Override

@@ -110,7 +110,6 @@ class SweepFaultsTest extends StoreCase {
   }
 
   @Test
-  @ExpectedToFail("only a failed read of a piece, a set or output is told from an outage")
   void aPieceWhoseSizeCannotBeReadShutsNothing() throws IOException {
     send("text");
     String key = KEYS.piece(digest("text"));
