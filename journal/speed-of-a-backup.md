@@ -19,4 +19,19 @@ Three peers and the client shared three cores with other work, so all these runs
 
 A folder's objects are synced one by one. In a backup of five million, three quarters of the client's CPU time were the kernel's, and most threads were in `fsync` whenever we looked. One `syncfs` at the end would do, as a later backup checks each object that it finds, but neither Java nor Python has that call. A folder store syncs each object and its folder in the same way.
 
-Python's client still reads one shard at a time, and puts one object in a call. No backup was timed at full size, so half of what the disk and the link allow has not been shown.
+Python's client reads eight shards at a time too, which was not timed. It still puts one object in a call.
+
+## With four million results
+
+Three peers and the client had 32 quiet cores, and talked over loopback. Sixteen lanes each had a cancelled array of 250,000, which made 1.6 GB of rows in 64 shards, and a file of 215 MB. The releases ran in turn on the same data.
+
+| | Seconds | Rows, MB/s | Results a second |
+| --- | --- | --- | --- |
+| 0.9.0 | 70.7, 70.5, 64.9 | 23 | 57,000 |
+| Now | 20.3, 20.3, 20.0 | 79 | 197,000 |
+
+A profile with one million results on three cores had shown that Jackson's base64 took 53% of the client's CPU time, and 15% of a peer's. With the JDK's, the client's time fell from 9 to 15 s to 6 s. The peers' did not fall measurably.
+
+As base64 the rows are 106 MB/s, which is most of a link of 1 Gbit/s. But that disk wrote 2 GB/s, so on a faster link this is far from half of the limit. The client deflates on one thread, at about 230 MB/s on the slower machine. The peer that serves a page decodes all its results to name their files, which was a third of its time, and a shard's next page is not read meanwhile. Pages that their owners compress, and send as bytes, would be the next step.
+
+The 288 s in a troubled pool may have had [another cause](bugs/backups-failed-while-workers-came-and-went.md).
