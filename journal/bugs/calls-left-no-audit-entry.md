@@ -11,3 +11,5 @@ I first meant to put drains in the configuration, like stops. Every worker of a 
 **Cost.** One more commit for each such call. No call waits for it, so a peer that ends at once can lose its entry. Signals share their 10,000 places with cancels. A backup that must read that shard again is entered twice.
 
 **Tests.** Four stories in `OversightStoriesTest`, of which three were expected to fail.
+
+**Refused calls (Q31) stay out.** Any token can make them without end, so their entries would push out those of real changes, unless they had a log and a bound of their own. That is a new feature. `OversightStoriesTest.aRefusedCallIsEntered` is expected to fail.

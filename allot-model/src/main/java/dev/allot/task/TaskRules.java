@@ -72,7 +72,7 @@ public final class TaskRules {
 
   private static final int MAX_DEVICE_KINDS = 8;
   private static final int MAX_DEVICES = 1_024;
-  private static final int MAX_AWAITED_JOBS = 100;
+  private static final int MAX_AWAITED_JOBS = 1_000;
 
   /** In capitals, it is part of a variable's name. */
   private static final Pattern DEVICE_KIND = Pattern.compile("[a-z][a-z0-9_]{0,31}");

@@ -42,12 +42,21 @@ class UnkeptJobRulesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "caller-16: a task names at most 100 jobs",
-      withExceptions = ApiException.class)
   void aTaskCanFollowOverAHundredJobs() {
+    assertATaskFollows(101);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "caller-16: a task names at most 1,000 jobs",
+      withExceptions = ApiException.class)
+  void andOverAThousand() {
+    assertATaskFollows(1_001);
+  }
+
+  private static void assertATaskFollows(int jobs) {
     Stage stage = open();
-    List<String> names = IntStream.range(0, 101).mapToObj(i -> "part-" + i).toList();
+    List<String> names = IntStream.range(0, jobs).mapToObj(i -> "part-" + i).toList();
     stage.submit(names.stream().map(name -> sleep(name, 1).build()).toList());
 
     stage.submit(1, sleep("merge", 1).after(names).build());
