@@ -5,7 +5,9 @@ import dev.allot.env.PeerId;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
+import dev.allot.view.Member;
 import dev.allot.view.View;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -13,6 +15,9 @@ import java.util.function.Predicate;
 public final class MemberPoll {
   private static final long ATTEMPT_MS = 1_000;
   private static final long FIRST_PAUSE_MS = 5;
+
+  /** A peer that asked a whole fleet in one step would be taken for silent. */
+  private static final int ASKED_PER_MS = 128;
 
   private final Loop loop;
   private final RpcClient rpc;
@@ -32,7 +37,15 @@ public final class MemberPoll {
   }
 
   public void begin(View view) {
-    view.members().forEach(member -> ask(member.id(), FIRST_PAUSE_MS));
+    askSome(List.copyOf(view.members()));
+  }
+
+  private void askSome(List<Member> unasked) {
+    int count = Math.min(ASKED_PER_MS, unasked.size());
+    unasked.subList(0, count).forEach(member -> ask(member.id(), FIRST_PAUSE_MS));
+    if (count < unasked.size() && !over) {
+      loop.afterMs(1, () -> askSome(unasked.subList(count, unasked.size())));
+    }
   }
 
   public void end() {
