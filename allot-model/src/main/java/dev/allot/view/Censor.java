@@ -53,7 +53,8 @@ public final class Censor {
                       parts.level(),
                       parts.restore(),
                       List.of(),
-                      parts.setbacks())));
+                      parts.setbacks(),
+                      parts.addedTokens() == null ? null : censored(parts.addedTokens()))));
       case ConfigAmendment.KeysWrapped(List<String> before, List<String> after) ->
           Stream.of(new ConfigAmendment.KeysWrapped(digests(before), digests(after)));
       case ConfigAmendment.CordonsMoved(List<Member> cordons) ->

@@ -334,7 +334,7 @@ public record PoolConfig(
         restore == null || restore.epoch() == 0 ? tree : tree.recoveredIn(restore.epoch()),
         restore == null ? mint : mint.plus(restore.mintedMs()),
         requireNonNullElse(parts.adminTokenHash(), adminTokenHash),
-        requireNonNullElse(parts.tokens(), tokens),
+        parts.tokensAfter(tokens),
         revision + 1,
         Stream.concat(Stream.of(id), recentChanges.stream()).limit(CHANGES_REMEMBERED).toList(),
         requireNonNullElse(parts.retentionMs(), retentionMs),

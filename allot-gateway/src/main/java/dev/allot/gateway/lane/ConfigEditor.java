@@ -151,7 +151,8 @@ public final class ConfigEditor {
 
     private void propose(PoolConfig poolConfig, Revision parts) {
       if (pending.contains(this)) {
-        amendment = new ConfigAmendment.Revised(poolConfig.revision(), id, parts);
+        amendment =
+            new ConfigAmendment.Revised(poolConfig.revision(), id, parts.briefFor(poolConfig));
         if (latest.revision() > poolConfig.revision()) {
           draft(latest);
         } else {

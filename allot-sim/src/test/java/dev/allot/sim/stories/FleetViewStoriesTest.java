@@ -8,15 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Task;
+import dev.allot.api.Token;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
 import dev.allot.env.PeerId;
 import dev.allot.membership.message.MembershipFact.ViewInstalled;
+import dev.allot.membership.message.MembershipMessage;
+import dev.allot.peer.Wire;
 import dev.allot.shard.ShardFacts;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.view.PoolConfig;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +99,32 @@ class FleetViewStoriesTest {
     assertThat(asked.stream().mapToInt(checks -> checks).sum()).isGreaterThanOrEqualTo(600);
     stage.world.runForMs(25_000);
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aNewTokenCostsAWorkerTheSameHoweverManyThereAre() {
+    Stage stage = poolOf(1, 1);
+    List<Integer> briefingBytes = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Address to, Envelope envelope) {
+            if (envelope.body() instanceof MembershipMessage.Briefing) {
+              briefingBytes.add(Wire.CODEC.encode(envelope).length);
+            }
+          }
+        });
+
+    for (int team = 0; team < 80; team++) {
+      stage.addToken(new Token("team" + team, "a", null));
+      stage.world.runForMs(100);
+    }
+
+    assertThat(briefingBytes.getLast()).isLessThan(2 * briefingBytes.getFirst());
+    assertThat(workers(stage).getFirst().peer().view().poolConfig().tokens())
+        .extracting(PoolConfig.TeamToken::name)
+        .containsAll(IntStream.range(0, 80).mapToObj(team -> "team" + team).toList())
+        .doesNotHaveDuplicates();
   }
 
   /** Counts the claims that each step takes from removed workers. */
