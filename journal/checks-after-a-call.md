@@ -29,6 +29,16 @@ One walk over what a global holds serves both generators and tables, and replace
 | The sum of a memmap of 100 MB | 474 and 483 ms | 674 and 714 ms |
 | `os.path.exists` in a call | 0.9 µs | 1.1 and 1.6 µs |
 
+**A longer `map` showed what that one hid.** Over 50,000 small calls, the rate had fallen to under half of 0.9.0's. After each call the peer listed every folder down to the stand-in, and each listing went through the audit hook. Now each folder has a fixed time of change, and is listed only if that has moved. The hook is a plain function too, as Python looks for an attribute on it at every event, and a bound method answers by raising.
+
+| On one pool and four shared cores, three runs in turn | 0.9.0's client | With the listings | Now |
+| --- | --- | --- | --- |
+| Thousands of calls a second by `map` | 46, 46, 58 | 20, 22, 27 | 34, 39, 40 |
+| CPU of all programs for each, µs | 60 to 72 | 130 to 185 | 88 to 103 |
+| One call by `submit`, median, ms | 21 to 24 | 27 | 24 to 26 |
+
+The rest is the price of the checks. A task's stand-in costs it 2 to 3 ms, against one with a `cwd` of its own. That is a folder for each level of the program's path, and 75 more page faults after the fork.
+
 The program that goes with each task grew from 10,074 bytes to 10,933, and a call of 250 KB no longer fitted. Short names for its constants, and no repeated imports, brought it to 10,591.
 
 **What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, and its job fails only when the value is read, so a follower may have started by then. Keeping the job open until that moment would leave it open whenever its program is killed. A library's own settings have no baseline to compare with.

@@ -12,11 +12,15 @@ from typing import Any
 from allot._parcel import LEFT_BEHIND, MODULES_FOLDER
 
 _LISTINGS = "os.listdir", "os.scandir", "pathlib.Path.glob", "pathlib.Path.rglob"
+_WATCHED = {*_LISTINGS, "open", "os.system", "subprocess.Popen"}
 _MOST_MISSES = 100
 _ASKED_BY_A_SHELL = r"""(?:\[|test) !? ?-\w ['"]?([\w./-]+)|([\w./-]+/[\w.-]*\*[\w./*-]*)"""
 # It is a regular file that not even root can open for reading.
 _UNREADABLE = "/proc/sys/net/ipv4/route/flush"
-_exists = os.access
+_ABILITIES = [each for each in vars(os).values() if type(each) is set]
+_exists, _status = os.access, os.stat
+# Any change to a folder replaces this time, however coarse the clock.
+_UNCHANGED_S = 12_345
 
 
 def program_folder() -> str:
@@ -41,10 +45,16 @@ class WorkingFolder:
 
     def __init__(self, path: str) -> None:
         self._path, self._stand_in, self._has_listed = path, f"{os.getcwd()}/.cwd", False
+        # Each folder on the way down, with the name of the next.
+        self._levels, level = {}, self._stand_in
+        for inner in *filter(None, path.split("/")), "":
+            self._levels[level] = inner
+            level += "/" + inner
         # `python -c` imports from the working folder, which the program may not do.
         sys.path[:] = filter(None, sys.path)
         # It lies as deep as the program's, so that `..` leads to a stand-in too.
         os.makedirs(self._stand_in + path, exist_ok=True)
+        self._stamp()
         os.chdir(self._stand_in + path)
         os.environ["PWD"] = self._inside = os.getcwd()
         self._sought: dict[str, None] = {}
@@ -53,10 +63,11 @@ class WorkingFolder:
         for name in "stat", "lstat", "access":
             setattr(os, name, asks := functools.partial(self._ask, plain := getattr(os, name)))
             functools.update_wrapper(asks, plain)
-            for able in vars(os).values():
-                if type(able) is set and plain in able:
+            for able in _ABILITIES:
+                if plain in able:
                     able.add(asks)
-        sys.addaudithook(self._note)
+        # Every event calls it, and a method would take Python three times as long.
+        sys.addaudithook(lambda event, given: self._note(event, given) if event in _WATCHED else 0)
 
     def _ask(self, plain: Any, *arguments: Any, **options: Any) -> Any:
         answer = None
@@ -105,23 +116,32 @@ class WorkingFolder:
         yield None
         if self._children_may_list:
             self._children_may_list = False
-            status = os.stat(self._inside)  # noqa: PTH116
+            status = _status(self._inside)
             if status.st_atime and not status.st_mtime:
                 yield "*"
         yield from list(self._sought)[:_MOST_MISSES]
         self._sought.clear()
 
     def _entries(self) -> list[str]:
-        found, path = [], self._stand_in
-        for inner in *filter(None, self._path.split("/")), "":
+        found = []
+        for path, inner in self._levels.items():
             folder = os.open(path, os.O_RDONLY)
             found += [name for name in os.listdir(folder) if name != inner]
             os.close(folder)
-            path += "/" + inner
         return found
 
+    def _stamp(self) -> None:
+        for path in self._levels:
+            os.utime(path, (0, _UNCHANGED_S))
+
     def lack(self) -> str | None:
-        left = self._entries()
+        """A `map` asks after each call, and a listing would take longer than a small one."""
+        left = []
+        for path in self._levels:
+            if _status(path).st_mtime != _UNCHANGED_S:
+                self._stamp()
+                left = self._entries()
+                break
         if not (left or self._has_listed):
             return None
         use = f"left {left[0]} in" if left else "looked for files in"

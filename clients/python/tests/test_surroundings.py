@@ -69,6 +69,19 @@ class SurroundingsTest(SharingTestCase):
             with self.assertRaisesRegex(AllotError, f"empty one and not {Path.cwd()};"):
                 future.result(PATIENCE_S)
 
+    def test_in_a_map_it_is_the_call_that_leaves_a_file_that_fails(self) -> None:
+        def write(path: str, item: int) -> int:
+            if item % 7 == 0:
+                Path(path).touch()
+            if item % 7 == 0 and item < 490:
+                Path(path).unlink()
+            return item
+
+        for path in "left", "../left":
+            values = self.executor().map(write, [path] * 500, range(500))
+            self.assertEqual([next(values) for _ in range(490)], list(range(490)))
+            self.assertRaisesRegex(AllotError, "left left in", next, values)
+
     def test_so_does_one_that_only_asks_for_a_file_there(self) -> None:
         def asks(name: str) -> list[Any]:
             return [
