@@ -47,6 +47,7 @@ final class Scheduling {
   private final PermitPulls permits;
   private final HeardLanes heard = new HeardLanes();
   private final Map<Integer, Joined> shards = new TreeMap<>();
+  private boolean roundAsked;
   private List<PassedOffer> passed = new ArrayList<>();
   private Roster roster = Roster.EMPTY;
   private List<PeerId> slowPeers = List.of();
@@ -171,6 +172,17 @@ final class Scheduling {
     peer.forEachShard(this::join);
     peer.forEachShard(permits::adopt);
     parts.round();
+    if (parts.hasCallsLeft() && !roundAsked) {
+      roundAsked = true;
+      peer.context()
+          .loop()
+          .afterMicros(
+              0,
+              () -> {
+                roundAsked = false;
+                peer.scheduleRound().run();
+              });
+    }
     List<PassedOffer> offers = passed;
     passed = new ArrayList<>();
     guarded(

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -26,6 +27,12 @@ import java.util.function.ToLongFunction;
 
 /** One owner's lane parts. A round looks only at those that have news. */
 public final class BudgetedParts {
+  /**
+   * Backlogs call so many workers in a round. Each call comes back as several messages, so a larger
+   * batch makes long turns on every peer, and an urgent start waits for about nine of those.
+   */
+  private static final int CALLS_IN_ROUND = Integer.getInteger("calls", 8);
+
   final PoolPicture pool;
   final Loop loop;
   final DeciderMail mail;
@@ -37,6 +44,9 @@ public final class BudgetedParts {
   private final Set<BudgetedPart> hungry = new LinkedHashSet<>();
   private final Set<BudgetedPart> awaitingPermits = new LinkedHashSet<>();
   private final Set<BudgetedPart> changed = new LinkedHashSet<>();
+  private final SequencedSet<BudgetedPart> callers = new LinkedHashSet<>();
+  private final List<Offered> idle = new java.util.LinkedList<>();
+  private static final int IDLE_OFFERS_IN_ROUND = Integer.getInteger("offers", 100000);
   private List<Offered> offers = new ArrayList<>();
   private long serial;
 
@@ -84,6 +94,7 @@ public final class BudgetedParts {
     hungry.remove(part);
     awaitingPermits.remove(part);
     changed.remove(part);
+    callers.remove(part);
   }
 
   /** Call it when the picture has a new view. */
@@ -101,7 +112,7 @@ public final class BudgetedParts {
 
   /** {@code shard} is the one whose task freed the room, or a negative number. */
   public void offered(Offer offer, int shard) {
-    offers.add(new Offered(offer, shard));
+    (shard < 0 ? idle : offers).add(new Offered(offer, shard));
   }
 
   public void obey(PeerId decider, PartOrder order) {
@@ -141,6 +152,9 @@ public final class BudgetedParts {
         });
     List<Offered> offered = offers;
     offers = new ArrayList<>();
+    for (int count = 0; count < IDLE_OFFERS_IN_ROUND && !idle.isEmpty(); count++) {
+      offered.add(idle.removeFirst());
+    }
     List<Offered> left = new ArrayList<>();
     for (Offered each : offered) {
       if (keeps(each)) {
@@ -157,12 +171,39 @@ public final class BudgetedParts {
     }
     forEachChanged(
         part -> {
-          part.call();
+          if (part.trickles()) {
+            part.call(Integer.MAX_VALUE);
+          } else if (part.mayCall()) {
+            callers.add(part);
+          }
+        });
+    callInTurns();
+    forEachChanged(
+        part -> {
           part.reportIfNeeded();
           keep(hungry, part, part.hungry());
         });
     changed.clear();
     left.forEach(each -> deciders.offered(each.offer, each.shard));
+  }
+
+  private void callInTurns() {
+    for (int left = CALLS_IN_ROUND; left > 0 && !callers.isEmpty(); ) {
+      BudgetedPart part = callers.removeFirst();
+      int most = left;
+      int[] sent = {0};
+      guard.accept(part.shard(), () -> sent[0] = part.call(most));
+      changed.add(part);
+      left -= sent[0];
+      if (left == 0) {
+        callers.add(part);
+      }
+    }
+  }
+
+  /** Whether it needs another round, even if there is no news. */
+  public boolean hasCallsLeft() {
+    return !callers.isEmpty() || !idle.isEmpty();
   }
 
   /** See {@link OwnCpu#holdsBack}. */
