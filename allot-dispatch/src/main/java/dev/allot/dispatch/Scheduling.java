@@ -47,7 +47,6 @@ final class Scheduling {
   private final PermitPulls permits;
   private final HeardLanes heard = new HeardLanes();
   private final Map<Integer, Joined> shards = new TreeMap<>();
-  private boolean roundAsked;
   private List<PassedOffer> passed = new ArrayList<>();
   private Roster roster = Roster.EMPTY;
   private List<PeerId> slowPeers = List.of();
@@ -172,16 +171,8 @@ final class Scheduling {
     peer.forEachShard(this::join);
     peer.forEachShard(permits::adopt);
     parts.round();
-    if (parts.hasCallsLeft() && !roundAsked) {
-      roundAsked = true;
-      peer.context()
-          .loop()
-          .afterMicros(
-              0,
-              () -> {
-                roundAsked = false;
-                peer.scheduleRound().run();
-              });
+    if (parts.hasCallsLeft()) {
+      peer.context().loop().afterMicros(0, peer.scheduleRound());
     }
     List<PassedOffer> offers = passed;
     passed = new ArrayList<>();

@@ -29,9 +29,10 @@ import java.util.function.ToLongFunction;
 public final class BudgetedParts {
   /**
    * Backlogs call so many workers in a round. Each call comes back as several messages, so a larger
-   * batch makes long turns on every peer, and an urgent start waits for about nine of those.
+   * batch makes long turns on every peer, and an urgent start waits for about nine of those. See
+   * journal/starts-in-a-surge.md.
    */
-  private static final int CALLS_IN_ROUND = Integer.getInteger("calls", 8);
+  private static final int CALLS_IN_ROUND = 4;
 
   final PoolPicture pool;
   final Loop loop;
@@ -45,8 +46,6 @@ public final class BudgetedParts {
   private final Set<BudgetedPart> awaitingPermits = new LinkedHashSet<>();
   private final Set<BudgetedPart> changed = new LinkedHashSet<>();
   private final SequencedSet<BudgetedPart> callers = new LinkedHashSet<>();
-  private final List<Offered> idle = new java.util.LinkedList<>();
-  private static final int IDLE_OFFERS_IN_ROUND = Integer.getInteger("offers", 100000);
   private List<Offered> offers = new ArrayList<>();
   private long serial;
 
@@ -112,7 +111,7 @@ public final class BudgetedParts {
 
   /** {@code shard} is the one whose task freed the room, or a negative number. */
   public void offered(Offer offer, int shard) {
-    (shard < 0 ? idle : offers).add(new Offered(offer, shard));
+    offers.add(new Offered(offer, shard));
   }
 
   public void obey(PeerId decider, PartOrder order) {
@@ -152,9 +151,6 @@ public final class BudgetedParts {
         });
     List<Offered> offered = offers;
     offers = new ArrayList<>();
-    for (int count = 0; count < IDLE_OFFERS_IN_ROUND && !idle.isEmpty(); count++) {
-      offered.add(idle.removeFirst());
-    }
     List<Offered> left = new ArrayList<>();
     for (Offered each : offered) {
       if (keeps(each)) {
@@ -203,7 +199,7 @@ public final class BudgetedParts {
 
   /** Whether it needs another round, even if there is no news. */
   public boolean hasCallsLeft() {
-    return !callers.isEmpty() || !idle.isEmpty();
+    return !callers.isEmpty();
   }
 
   /** See {@link OwnCpu#holdsBack}. */
