@@ -171,9 +171,6 @@ final class Scheduling {
     peer.forEachShard(this::join);
     peer.forEachShard(permits::adopt);
     parts.round();
-    if (parts.hasCallsLeft()) {
-      peer.context().loop().afterMicros(0, peer.scheduleRound());
-    }
     List<PassedOffer> offers = passed;
     passed = new ArrayList<>();
     guarded(

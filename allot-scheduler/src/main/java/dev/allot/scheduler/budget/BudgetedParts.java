@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,13 +26,6 @@ import java.util.function.ToLongFunction;
 
 /** One owner's lane parts. A round looks only at those that have news. */
 public final class BudgetedParts {
-  /**
-   * Backlogs call so many workers in a round. Each call comes back as several messages, so a larger
-   * batch makes long turns on every peer, and an urgent start waits for about nine of those. See
-   * journal/starts-in-a-surge.md.
-   */
-  private static final int CALLS_IN_ROUND = 4;
-
   final PoolPicture pool;
   final Loop loop;
   final DeciderMail mail;
@@ -45,7 +37,6 @@ public final class BudgetedParts {
   private final Set<BudgetedPart> hungry = new LinkedHashSet<>();
   private final Set<BudgetedPart> awaitingPermits = new LinkedHashSet<>();
   private final Set<BudgetedPart> changed = new LinkedHashSet<>();
-  private final SequencedSet<BudgetedPart> callers = new LinkedHashSet<>();
   private List<Offered> offers = new ArrayList<>();
   private long serial;
 
@@ -93,7 +84,6 @@ public final class BudgetedParts {
     hungry.remove(part);
     awaitingPermits.remove(part);
     changed.remove(part);
-    callers.remove(part);
   }
 
   /** Call it when the picture has a new view. */
@@ -167,39 +157,12 @@ public final class BudgetedParts {
     }
     forEachChanged(
         part -> {
-          if (part.trickles()) {
-            part.call(Integer.MAX_VALUE);
-          } else if (part.mayCall()) {
-            callers.add(part);
-          }
-        });
-    callInTurns();
-    forEachChanged(
-        part -> {
+          part.call();
           part.reportIfNeeded();
           keep(hungry, part, part.hungry());
         });
     changed.clear();
     left.forEach(each -> deciders.offered(each.offer, each.shard));
-  }
-
-  private void callInTurns() {
-    for (int left = CALLS_IN_ROUND; left > 0 && !callers.isEmpty(); ) {
-      BudgetedPart part = callers.removeFirst();
-      int most = left;
-      int[] sent = {0};
-      guard.accept(part.shard(), () -> sent[0] = part.call(most));
-      changed.add(part);
-      left -= sent[0];
-      if (left == 0) {
-        callers.add(part);
-      }
-    }
-  }
-
-  /** Whether it needs another round, even if there is no news. */
-  public boolean hasCallsLeft() {
-    return !callers.isEmpty();
   }
 
   /** See {@link OwnCpu#holdsBack}. */

@@ -6,16 +6,10 @@ import static dev.allot.sim.stories.Stage.resultOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.allot.api.SlowStart;
 import dev.allot.api.TaskRequest;
-import dev.allot.env.Address;
-import dev.allot.env.Envelope;
 import dev.allot.sim.pool.SimulatedHost;
-import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
-import dev.allot.testkit.Observer;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,32 +58,6 @@ class UrgentStartStoriesTest {
       stage.submit(1, command("quick", 0.05).job(job).build());
       assertThat(stage.world.nowMs() - fromMs).isLessThan(100);
     }
-  }
-
-  @Test
-  void aBacklogCallsOnlyAFewWorkersInATurn() {
-    Stage large = new Stage(1, Map.of("bulk", lane(1)), peers(3, 0), workers(40));
-    Multiset<Integer> noticesByTurn = HashMultiset.create();
-    large.world.watch(
-        new Observer() {
-          private int turn;
-
-          @Override
-          public void sent(Machine from, Address to, Envelope envelope) {
-            noticesByTurn.add(turn, envelope.body() instanceof WorkerMessage.Notice ? 1 : 0);
-          }
-
-          @Override
-          public void turnEnded(Machine machine) {
-            turn++;
-          }
-        });
-
-    large.submit(40 * SLOTS, command("bulk", 600).build());
-    large.world.runForMs(1_000);
-
-    assertThat(large.runs(_ -> true)).hasSize(40 * SLOTS);
-    assertThat(noticesByTurn.entrySet()).isNotEmpty().allMatch(turn -> turn.getCount() <= 8);
   }
 
   @Test
