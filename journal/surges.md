@@ -81,6 +81,20 @@ The figures are the worst of all sixty teams, over the ten minutes from the last
 - **Forgiving a first comer's whole lead lost.** On `soItIsAmongSixtyTeamsOnSlowDisks` with 2 to 9 shards, it was 2.9 to 12.2% short when it repaid all, up to 6.1% over when it repaid none, and at most 5.5% over now. Those windows are of two minutes.
 - **Brief tasks are not spared.** Every mix looks brief at first, and one of 90% brief tasks fills its slots with the other 10% within a second. Only the age of a lane's oldest run would tell, which its decider does not hear. That was reasoned, and not built.
 
+**On real peers,** the tester's script of sixteen teams and a pause now ends with the worst 0.8% off, where it was 10 to 12%.
+
+**Cost.** These are single runs on three real peers of 8 slots, with sixteen equal lanes, on four cores. Each sends 48 commands that sleep for 1 s, or 240 for 0.1 s. The two builds differ in much else.
+
+| Seconds to finish | The least | 0.9.0 | Now |
+| --- | --- | --- | --- |
+| One lane, 1 s; 0.1 s | 2; 1 | 3.0; 1.4 | 3.9; 2.3 |
+| Two lanes together, half each, 1 s; 0.1 s | 2; 1 | 2.2; 2.2 | **6.2; 4.5** |
+| `make -j24` of 48 `allot submit --wait`, twice | 2 | 8.8, 8.8 | 7.7, 8.1 |
+
+The clients' own start-up bounds that `make`. A simulated surge uses 69 to 72% of the slots in its first 20 s.
+
+**Guard.** Of `swarm --shares` seeds 77001 to 77200, 17 fail by the mended judge, as many as on 0.9.0. Seven leave a backlog under half its due, where six did.
+
 ## What no scheduler can do
 
 A lane that holds k shares of commands with r seconds of sleep left gets k × r / 600 of its share of ten minutes, whatever is done short of a kill. For the brief's lengths r is 64 s at once, 114 s after 5 s alone, and 150 to 168 s later. We checked the tester's figures against the mean, 600 / ln 12,000 = 64, and the mean residual life, 150. So no scheduler keeps the first window within 5% for k over 9.9 at once, or over about 4 later. Every later window is right only for k under about 2.
