@@ -166,3 +166,7 @@ The smallest cluster has nine stable peers of four cores in three zones, six suc
 ## The eighth question
 
 What breaks at 10,000 workers, 1,000 busy lanes and 5,600 starts a second, when a stable peer fails at the peak? Is every answer right, and do the shares hold? The fourth run lost its ledgers and had no fault. The smallest cluster has 15 stable peers, 24 machines with 417 hollow workers each, as 666 filled a machine of four cores, and one for the clients.
+
+## The ninth question
+
+It is the first again, on the code that the last two led to. It also asks whether the shares hold for the ten minutes from a surge, and how soon starts are quick again after all stable peers lose power. Hollow workers launch nothing, so only real ones can answer it. The cluster is that of the first run, so that the two can be set side by side.
