@@ -1,11 +1,11 @@
-# A client holds the singleton's lock (client-6 and client-16 of 0.9.0)
+# A client held the singleton's lock (client-6, client-7 and client-16 of 0.9.0)
 
-**Open.** A model tester of clients found both.
+A model tester of clients found them.
 
-**How it shows.** Six singletons that were sent at once all succeeded, but `sacct` listed 24 jobs and their user got 18 notices of failure. An `sbatch` that was killed left its job held, and later singletons waited for it.
+**How it showed.** Six singletons that were sent at once all succeeded, but `sacct` listed 24 jobs and their user got 18 notices of failure. An `sbatch` that was killed left its job held, and later singletons waited for it. The 102nd of a chain was refused.
 
-**Cause.** `SlurmSender.storeInTurn` stores the job held, lists its namesakes, and then releases or cancels it. A cancelled try has the user's subscription, and nothing else lifts the hold.
+**Cause.** `SlurmSender.storeInTurn` stored the job held, listed its namesakes, and then released or cancelled it. A cancelled try had the user's subscription, and nothing else lifted the hold. Each job named all its predecessors.
 
-**What a mend needs.** The pool must keep a line of jobs by lane, user and name. Waiting only for the predecessor is wrong, as cancelling that lets two overlap. It was not tried.
+**Fix.** From level 8, [the pool keeps the line](../lines-of-singletons.md), which also has the cost. `storeInTurn` is gone.
 
-**Tests.** Both are races on real peers, so `StandInPoolTest` looks at what `sbatch` sends to a stand-in.
+**Tests.** Two tests of `StandInPoolTest` failed before. `SingletonStoriesTest` tries the line under cancels and crashes.

@@ -6,10 +6,9 @@ Id: heavy-2. The fix for [limited jobs with many queues](a-limited-job-with-prio
 
 **Cause.** Only the first 32 queues could get permits, and all of them waited for the one large worker. A job with items stopped in the same way once 128 queues had permits that they could not use.
 
-**Fix.** The first four queues of each shape can get permits too, and 1,000 may hold unused ones.
+**Fix.** The first four queues of each shape can get permits too, and a queue keeps its permits when it is no longer among the first.
 
-**Cost.** A change may visit 1,400 queues. A job with items still waits once 1,000 of its queues on a shard hold permits that they cannot use, which takes a limit of over 1,000.
+**What failed.** The first fix let 1,000 queues hold unused permits, and visited them all with each change. The tester showed the same stall with 6,000.
 
-**Test.** `ItemOrderStoriesTest.smallTasksStartBehindManyQueuesThatWaitForALargePeer`, whose two cases failed before.
-
-**What is left.** No queue gets a permit while 1,000 of the job's on a shard have ones that they cannot use (`LimitedQueues.MOST_PERMITTED`). 0.9.0 had no such bound. `UnkeptJobRulesStoriesTest.smallItemsStartBehindOverAThousandThatWaitForALargePeer` is expected to fail, and passes with 800.
+**Tests.** `ItemOrderStoriesTest.smallTasksStartBehindManyQueuesThatWaitForALargePeer`, whose two cases failed before.
+`UnkeptJobRulesStoriesTest.smallItemsStartBehindOverAThousandThatWaitForALargePeer` failed with the first fix.

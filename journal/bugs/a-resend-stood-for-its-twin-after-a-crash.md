@@ -10,6 +10,6 @@ The fix for [slow resends](resending-refused-tasks-stalled-the-home.md) caused i
 
 **Cost.** That step reads every gap that has one of its keys.
 
-**Not mended.** By reading, 0.9.0 has the same mistake if `GapChecks` finds a resend's key just before its settlement. That was not run.
+0.9.0 had [the same mistake elsewhere](a-found-task-stood-for-its-twin.md).
 
 **Test.** `MissingTasksStoriesTest.aResendWhoseHomeMovesDoesNotStandForItsTwinInConflict`, which failed before.

@@ -4,10 +4,10 @@ Id: caller-17 of 0.9.0. A model tester of the clients found it.
 
 **How it showed.** The array 1-3 was stored, and 1-6 was then sent over HTTP with another script. The answer was `conflict`, which says that nothing was stored, but 4 to 6 ran.
 
-**Cause.** The answer for an array took a partial refusal for `unknown`, and not a partial conflict.
+**Cause.** Each shard stored its elements without hearing from the others, and the answer hid that.
 
-**Fix.** An array of which anything may be stored is `unknown`. Its error is still the conflict, and says how many elements are stored.
+**Fix.** An array's keys are compared on their shards before any is stored. If two different arrays race for the same keys, the answer is `unknown`, and says how many elements are stored.
 
-**Cost.** None. Those elements still run, as the other tasks of any request with a conflict do.
+**Cost.** One more read of each key, and a commit for each 250 on a shard. An array is refused whole while one of its shards is away.
 
-**Test.** `ArrayStoriesTest.anArrayThatIsPartlyStoredIsNotCalledAConflict`, which failed before.
+**Test.** `ArrayStoriesTest.anArrayInConflictStoresNothing`, which failed before.

@@ -1,14 +1,20 @@
-# A limited job can lose its order (client-2, client-9 and client-14 of 0.9.0, Q21)
+# A limited job lost its order (client-2, client-9 and client-14 of 0.9.0, Q21)
 
-**Open.** A model tester of clients found the first three. The guarantees of 0.9.0 gave the last as a condition.
+A model tester of clients found the first three. The guarantees of 0.9.0 gave the last as a condition.
 
-| Id | How it shows, with one task at a time | Cause |
-| --- | --- | --- |
-| client-2 | Of 6,000 JSON lines, the last has another time limit, and the steps run as 1 8 2 4. | `JobSender.sendAll` sends the first task of each kind ahead of the others, and a queue cannot reorder. |
-| client-9 | One task with no item shuffles the others. | `ItemTurns.list` gives up for a whole shard that has such a task. |
-| client-14 | A new priority for the whole job lets a step pass an earlier one. | Each shard reports its turns with the priority that it knows, and they hear of it at different times. |
-| Q21 | Tasks that came before the job's limit run in the order in which each shard got them. | A queue cannot reorder. |
+| Id | How it showed, with one task at a time | Cause | Fix |
+| --- | --- | --- | --- |
+| client-2 | Of 6,000 JSON lines, the last has another time limit, and the steps ran as 1 8 2 4. | `JobSender.sendAll` sent the first task of each kind ahead of the others. | A limited job is sent in order. |
+| client-9 | One task with no item shuffled the others. | `ItemTurns.list` gave up for a whole shard that had such a task. | It comes last. |
+| client-14 | A new priority for the whole job let a step pass an earlier one. | Shards hear of it at different times. | From level 8, a turn bears the priority as sent. |
+| Q21 | Tasks that came before the job's limit ran in the order in which each shard got them. | A queue cannot reorder, and only limited tasks had items. | A lower item begins a new queue. |
+| Q21 | Beyond 1,000 limited jobs on a shard, items passed each other. | A parked queue reports nothing. | From level 8, the issuer has it loaded. |
+| Q21 | A rerun of over 10,000 tasks began with its last ones. | Results are listed newest first. | It gets no permit until it is whole, unless its lane is full. |
 
-**What a mend needs.** A task's place must be fixed when it is accepted, and each limited queue needs an index row under its job and first place. A review reckoned 20 hours for that. It was not tried.
+[One rule for order](../one-rule-for-order.md) has the design and what failed.
 
-**Tests.** `LostOrderStoriesTest` has the last three, and `test_open_bugs.py` the first. The story of the new priority passes if the priority stays the same. Losing one shard's `ApplyControl` for half a second did not show that bug, and a slow disk did.
+**Cost.** In a limited job of several requests, a line that names a missing job or too long a time limit is found only when its turn to be sent comes. The job then stays open. A gap now lists the item of every task that has one.
+
+**Tests.** `LostOrderStoriesTest`, and `test_open_bugs.py` for the first. They failed before. The three scripts hold on real peers.
+
+**What is left,** by reading. A job that gets its limit later is not kept in memory if it has over 20,000 queues on a shard, and can then lose its order.

@@ -1,11 +1,13 @@
-# A rerun forgets the limits of `job set` (caller-5 of 0.9.0)
+# A rerun forgot the limits of `job set` (caller-5 of 0.9.0)
 
-**Open.** A model tester of clients found it.
+A model tester of clients found it.
 
-**How it shows.** After `job set --max-running 1 --time-limit 1h`, a rerun's tasks overlap, and die at the old time limit. Nothing says so.
+**How it showed.** After `job set --max-running 1 --time-limit 1h`, a rerun's tasks overlapped, and died at the old time limit. Nothing said so.
 
-**Cause.** `Rerunner.again` copies each request as it was first sent. [The design](../changing-a-job.md) meant that, but the manual never said it.
+**Cause.** `Rerunner.again` copied each request as it was first sent.
 
-**What a mend needs.** A rerun is safe to repeat because its tasks are the same each time. If they took the job's limits, a `job set` between two tries would make them conflict. So the rerun's record should inherit the job's control as it is made. It was not tried.
+**Fix.** The new tasks get the job's limits as their own, unless the rerun names a time limit. Inheriting the job's control was only reasoned about: it would overrule that option, and a rerun under another name has another home.
 
-**Test.** `UnkeptJobRulesStoriesTest.aRerunKeepsTheLimitsThatWereSetOnItsJob`.
+**Cost.** A `job set` between two tries at one rerun makes the second fail with a conflict.
+
+**Test.** `UnkeptJobRulesStoriesTest.aRerunKeepsTheLimitsThatWereSetOnItsJob`, which failed before.

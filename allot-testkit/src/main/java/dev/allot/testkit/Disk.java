@@ -51,6 +51,8 @@ public final class Disk {
   boolean full;
   long syncs;
   long bytesTouched;
+
+  long rowsTouched;
   long hungUntilMicros;
   int failingFileReads;
   int mostFileBytes = Integer.MAX_VALUE;

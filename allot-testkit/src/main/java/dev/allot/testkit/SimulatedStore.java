@@ -101,6 +101,7 @@ final class SimulatedStore implements Store {
   }
 
   private void touch(byte[] key, byte @Nullable [] value) {
+    disk.rowsTouched++;
     disk.bytesTouched += key.length + (value == null ? 0 : value.length);
   }
 

@@ -383,12 +383,15 @@ public final class JobRecord {
 
   /** A job that its sender has given up waits for no item. */
   public StoredItems.Sent items() {
+    // A large rerun sends its lowest items last. Once its lane is full, it must make room.
+    boolean lowerMayCome =
+        origin != null && !parts.open.isEmpty() && !abandoned && lackedItem() == null;
     return new StoredItems.Sent(
         requireNonNullElse(lastItem, Long.MIN_VALUE),
         gaps.values().stream()
             .filter(_ -> !abandoned)
             .mapToLong(gap -> requireNonNullElse(gap.firstItem(), Long.MAX_VALUE))
-            .reduce(Long.MAX_VALUE, Math::min),
+            .reduce(lowerMayCome ? Long.MIN_VALUE : Long.MAX_VALUE, Math::min),
         List.copyOf(Maps.filterValues(tallies, tally -> tally.unfinished() > 0).keySet()));
   }
 

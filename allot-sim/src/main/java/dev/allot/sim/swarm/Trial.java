@@ -21,6 +21,7 @@ import dev.allot.sim.check.LevelCheck;
 import dev.allot.sim.check.ListingCheck;
 import dev.allot.sim.check.Promise;
 import dev.allot.sim.check.RunCheck;
+import dev.allot.sim.check.StepSizeCheck;
 import dev.allot.sim.check.StopCheck;
 import dev.allot.sim.check.TaskCheck;
 import dev.allot.sim.check.UndoCheck;
@@ -208,6 +209,7 @@ public final class Trial {
             new CordonCheck(),
             answers,
             new FloodCheck(world),
+            new StepSizeCheck(world),
             nemesis)
         .forEach(world::watch);
   }

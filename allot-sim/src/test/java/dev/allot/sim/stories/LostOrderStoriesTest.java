@@ -4,6 +4,7 @@ import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
@@ -98,6 +99,23 @@ class LostOrderStoriesTest {
                     .key(stem + i / items + ":" + i % items)
                     .build())
         .toList();
+  }
+
+  @Test
+  @Tag("sweep")
+  void aRerunOfSeveralRequestsBeginsWithItsFirstItems() {
+    Lists.partition(
+            jobs("big", 1, 12_000, STEP.toBuilder().maxRunning(2).hold(true).build()), 6_000)
+        .forEach(stage::submit);
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "big0", reply));
+    stage.world.runForMs(10_000);
+    stage.rerun("a", "big0");
+    stage.world.runForMs(2_000);
+
+    assertThat(stage.runs(_ -> true))
+        .map(run -> run.request().position())
+        .isNotEmpty()
+        .allMatch(item -> item != null && item < 200);
   }
 
   @Test
