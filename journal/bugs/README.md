@@ -12,21 +12,15 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | Q1 | [Output is lost with a disk.](../trying-the-last-losses.md) | `test_stored_output.py` |
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
-| heavy-2, in part | [A limited job leaves slots idle.](a-limited-job-left-slots-idle.md) | `UnkeptJobRulesStoriesTest` |
 | warden-6 and vault-4, in part | [A killed peer's sweep blocks files](restart-in-a-sweep-blocked-files.md), and [one object can shut the store](one-unreadable-output-shut-the-store.md). | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
 | | [A job fails late for a call that its caller refuses.](../checks-after-a-call.md) | `test_executor_job.py` |
 | Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds in its folder](calls-lost-their-working-folder.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
-| client-2, client-9 and client-14 of 0.9.0, Q21 | [A limited job loses its order.](limited-jobs-lose-their-order.md) | `LostOrderStoriesTest`, `test_open_bugs.py` |
-| Q22, Q23, Q62 | [Job ids outgrow 32 bits, a late cancel ends newer work, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `LateJobChangeStoriesTest`, `KernelLimitsTest` |
-| caller-5 | [A rerun forgets `job set`.](rerun-forgets-job-set.md) | `UnkeptJobRulesStoriesTest` |
-| client-6 and client-16 of 0.9.0 | [Singletons send false notices, or stay held.](a-client-holds-the-singletons-lock.md) | `StandInPoolTest` |
-| client-7 of 0.9.0, caller-16 | [A task follows at most 100 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
-| brink-5 | [`max_waiting` is not the limit.](max-waiting-is-not-the-limit.md) | `UnkeptJobRulesStoriesTest` |
+| Q22, Q62 | [Job ids outgrow 32 bits, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `KernelLimitsTest` |
+| caller-16 | [A task follows at most 100 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
 | Q51 | [A team that was alone keeps an idle pool.](../surges.md#what-no-scheduler-can-do) | `WaitingCommandsStoriesTest` |
-| caller-17, in part | An array's other elements run beside a conflict. | `ArrayStoriesTest` |
 | Q64 | [A harmless counter is refused.](../refusing-filled-caches.md) | `test_changed_modules.py` |
 | Q27, in part | A stolen worker can name any host, and only 512 that are gone can be revoked. A mend needs a new option, or a list with no bound. | `JoinTokenStoriesTest` |
 | Q74, in part | Only a task's first machine can be seen. | `test_machines.py` |
@@ -70,8 +64,10 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | None has been written for the first. The second needs a client of 0.9.0. |
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
-| guard-3 | [A large array's results take minutes to list.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
-| caller-8 and carry-15 in part, carry-13 | [`scancel -t PENDING` can leave a job held, undo a hold, or cancel what has just started.](scancel-borrows-the-users-hold.md) | They are races between commands, and none has been arranged on a stand-in. |
+| guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
+| Q21, in part | [A limit that comes to a job of over 20,000 queues gives no order.](limited-jobs-lose-their-order.md) | It is known only by reading. |
+| Q23, in part | [A cancel that a proxy holds up ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one. |
+| | [Singletons of different lanes can overlap.](../lines-of-singletons.md) | It is a race between two commands, and is known only by reading. |
 | Q17, Q25 | [A refused fork is missed, and pids repeat.](../limits-that-were-bugs.md) | They need another kernel, or very many processes. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
