@@ -18,7 +18,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A job fails late for a call that its caller refuses.](../checks-after-a-call.md) | `test_executor_job.py` |
 | Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds in its folder](calls-lost-their-working-folder.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
 | Q22, Q62 | [Job ids outgrow 32 bits, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `KernelLimitsTest` |
-| caller-16 | [A task follows at most 100 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
+| caller-16 | [A task follows at most 1,000 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
 | Q51 | [A team that was alone keeps an idle pool.](../surges.md#what-no-scheduler-can-do) | `WaitingCommandsStoriesTest` |
 | Q64 | [A harmless counter is refused.](../refusing-filled-caches.md) | `test_changed_modules.py` |
