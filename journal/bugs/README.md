@@ -12,7 +12,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | --- | --- | --- |
 | Q1 | [Output is lost with a disk.](../trying-the-last-losses.md) | `test_stored_output.py` |
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
-| warden-6 and vault-4, in part | [A killed peer's sweep blocks files](restart-in-a-sweep-blocked-files.md), and [one object can shut the store](one-unreadable-output-shut-the-store.md). | `SweepFaultsTest` |
+| warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
 | | [A job fails late for a call that its caller refuses.](../checks-after-a-call.md) | `test_executor_job.py` |
@@ -52,7 +52,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [Notices wait for an owner that has the program.](../notices.md) | `JobNoticeStoriesTest` |
 | | [A task shuns a mended peer.](a-task-shunned-a-sound-peer.md) | `FailingPeerStoriesTest` |
 | | [A second failure leaves history on two running disks.](../absent-peers.md) | `AbsentPeerTest` |
-| | [A parked task is passed in a capped lane, and cannot be requeued. A date that jumps back ends the wait. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
+| | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
 | | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
 | | `scancel JOB.STEP` is refused. | `test_steps.py` |
 
