@@ -20,6 +20,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
+import dev.allot.testkit.StepMeter;
 import dev.allot.view.PoolConfig;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetViewStoriesTest {
   @Test
@@ -99,6 +101,24 @@ class FleetViewStoriesTest {
     assertThat(asked.stream().mapToInt(checks -> checks).sum()).isGreaterThanOrEqualTo(600);
     stage.world.runForMs(25_000);
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("a shard opens in one step, which reads all its claims")
+  void aShardOpensInStepsOfBoundedSize() {
+    assertThat(largestStepOfATakeover(4_000)).isLessThan(2 * largestStepOfATakeover(500));
+  }
+
+  private static long largestStepOfATakeover(int claims) {
+    Stage stage = poolOf(claims / 100, 100);
+    for (int sent = 0; sent < claims; sent += 500) {
+      stage.submit(500, sleep("a", 600_000));
+    }
+    stage.world.runForMs(3_000);
+    StepMeter meter = new StepMeter(stage.world);
+    stage.replicas(0).getFirst().machine().crash();
+    stage.world.runForMs(1_000);
+    return meter.largestBytes();
   }
 
   @Test
