@@ -2,6 +2,7 @@
 
 import configparser
 import contextlib
+import ctypes
 import functools
 import glob
 import importlib.util
@@ -147,7 +148,8 @@ class SurroundingsTest(SharingTestCase):
         import numpy as np
 
         def add(array: Any) -> None:
-            np.add.at(array, [0], 1)
+            # As PyTorch does, and np.add.at in some versions.
+            ctypes.memset(array.ctypes.data, 1, 8)
 
         executor, mapped = self.executor(), np.memmap("out", float, "w+", shape=8)
         for call in (add, mapped), (lambda: add(mapped[::2]),):
