@@ -18,7 +18,7 @@ Nine real stable peers in three zones and 450 workers from `allot bench-workers`
 | --- | --- | --- |
 | A worker's TLS contexts [stretched a password](bugs/tls-contexts-stalled-workers.md). | They do not. | From 204 to 3 ms for each certificate |
 | The JDK checked each certificate's signature. | Bouncy Castle does, which we already shipped. | From 0.55 to 0.12 ms, and from 2.2 to 0.2 ms before the optimising compiler has run |
-| A worker that was cut off pinged every stable peer, took detours, and retried all its stand-ins. | It has no broken links while it is out of touch, and its stand-ins take turns. | From nine peers called in 4.5 s to at most five, simulated. A real return still had 1,593 handshakes against 1,664, as other causes hid it. After a power cut they fell from 19,700 to 10,700. |
+| A worker that was cut off pinged every stable peer, took detours, and retried all its stand-ins. | It has no broken links while it is out of touch, and its stand-ins take turns. | From nine peers called in 4.5 s to at most five, simulated. A real return still had 1,593 handshakes against 1,664, as other causes hid it. With the row above, those after a power cut fell from 19,700 to 10,700. |
 | A stable peer that was no member yet [refused each worker, which dialled again](bugs/workers-kept-a-pool-from-starting.md). | Workers wait in `WorkersLine` until it is, and stable peers pass them. | Most stable peers were admitted 5 s after the last one listened, against 28. |
 | A worker dialled a silent watcher both by its id and by its address, and renewed its certificate whenever it was out of touch. | Those share one dial, and it renews after a refusal. | Measured with the row above: from 1,593 to 1,171 at a return, and from 10,700 to 4,600 after a power cut |
 | A removed stable peer hung up on its workers, and both ends dialled again. | It keeps those links, and the gate drops what they carry. | From 1,207 to 924 at a return |
