@@ -2,6 +2,7 @@ package dev.allot.scheduler.decider;
 
 import com.google.common.collect.Comparators;
 import dev.allot.lane.Lane;
+import dev.allot.task.Bid;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -79,6 +80,18 @@ final class CapFamily {
       }
     }
     return mostMs;
+  }
+
+  /** Whether another lane has tasks waiting and none running, and is over a minute behind. */
+  boolean shutsOutAnyBut(FairOrder asker) {
+    return contenders.stream()
+        .map(each -> each.order)
+        .anyMatch(
+            other ->
+                other != asker
+                    && other.tally.claimed == 0
+                    && !other.tally.front.isEmpty()
+                    && other.account.behindMs() > Bid.PATIENT_MS);
   }
 
   /** Whether a cap below the highest would stop such a task, whatever that one leaves. */

@@ -40,6 +40,23 @@ class FullCapStoriesTest {
   }
 
   @Test
+  void aLaneGetsItsTurnsUnderACapThatHoldsOneTask() {
+    Lanes.Node group = new Lanes.Node(1, 5, null, null, Map.of("x", lane(4), "y", lane(1)));
+    Stage stage = new Stage(1, Map.of("g", group), peers(3, 4));
+    stage.submit(2, sleep("g/x", 60_000, 0, 4));
+    stage.submit(100, sleep("g/y", 7_000, 0, 4));
+    for (int second = 0, sent = 2; second < 600; second++) {
+      stage.world.runForMs(1_000);
+      if (stage.runs(run -> run.request().lane().equals("g/x")).size() == sent) {
+        sent += stage.submit(1, sleep("g/x", 60_000, 0, 4)).size();
+      }
+    }
+
+    assertThat(stage.slotsUsed(600_000, "g/y")).as("half of its fifth of 4").isGreaterThan(0.4);
+    assertThat(stage.slotsUsed(600_000, "g/x")).isGreaterThan(2.9);
+  }
+
+  @Test
   void aLaneOutsideTheGroupLosesNothing() {
     Lanes.Node group = new Lanes.Node(1, 12, null, null, Map.of("x", lane(1), "y", lane(3)));
     Stage stage = new Stage(8, Map.of("a", lane(3), "g", group), peers(3, 8));
