@@ -27,6 +27,7 @@ import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes to the host under a running peer. Each story runs in a JVM with mounts of its own. */
 class HostChangesTest extends RunnerCase {
@@ -171,9 +172,22 @@ class HostChangesTest extends RunnerCase {
     assertThat(tell(Story.MANY_PIDS, "env", cores)).isEqualTo("first held, last held");
   }
 
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "Q25: a task that has counted through its range goes on into others'",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfATaskThatStartsVeryManyProcesses() throws IOException {
+    assumeTrue(Files.exists(PidRange.CURSOR));
+    // A range then has at most 2,048.
+    String cores = "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=256 -Dforks=2100";
+    assertThat(tell(Story.MANY_PIDS, "env", cores)).isEqualTo("first held, last held");
+  }
+
   private static String manyPids(TestRunner peer) throws IOException, InterruptedException {
-    String walk = "for i in $(seq 100); do (:); done; sleep 300 & echo $$ $!; wait";
-    TestRunner.Started task = peer.start(TestRunner.shell("a", walk));
+    String walk = "for i in $(seq $1); do (:); done; sleep 300 & echo $$ $!; wait";
+    TestRunner.Started task =
+        peer.start(TestRunner.shell("a", walk, Integer.getInteger("forks", 100)));
     TestRunner.await(() -> !peer.printed(task).isEmpty());
     // Only this peer's own locks count, as another pool may hold any other pid. Those
     // that end beyond all pids are for hidden paths.
