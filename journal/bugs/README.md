@@ -21,6 +21,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | caller-16 | [A task follows at most 1,000 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
 | Q51 | [A team that was alone keeps an idle pool.](../surges.md#what-no-scheduler-can-do) | `WaitingCommandsStoriesTest` |
+| Q25 | [Pids repeat.](../limits-that-were-bugs.md) | `HostChangesTest` |
 | Q64 | [A harmless counter is refused.](../refusing-filled-caches.md) | `test_changed_modules.py` |
 | Q27, in part | A stolen worker can name any host, and only 512 that are gone can be revoked. A mend needs a new option, or a list with no bound. | `JoinTokenStoriesTest` |
 | Q74, in part | Only a task's first machine can be seen. | `test_machines.py` |
@@ -62,14 +63,14 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Why there is no test |
 | --- | --- | --- |
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
-| vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | None has been written for the first. The second needs a client of 0.9.0. |
+| vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | It needs a client of 0.9.0. |
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
 | Q21, in part | [A limit that comes to a job of over 20,000 queues gives no order.](limited-jobs-lose-their-order.md) | It is known only by reading. |
 | Q23, in part | [A cancel that a proxy holds up ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one. |
 | | [Singletons of different lanes can overlap.](../lines-of-singletons.md) | It is a race between two commands, and is known only by reading. |
-| Q17, Q25 | [A refused fork is missed, and pids repeat.](../limits-that-were-bugs.md) | They need another kernel, or very many processes. |
+| Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
