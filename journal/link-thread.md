@@ -16,7 +16,7 @@ A stable peer's connections to workers move to one thread, `links`, when their h
 | What if the thread stalls, or the process pauses? | Timers wait until the sockets have been read (`Inbound`) | The loop would blame workers whose answers lie unread. |
 | How many threads? | One | It was 12 to 18% busy among 4,000 workers. |
 
-A timer waits if the sockets have been unread for 250 ms, or for 10 ms if the timer is itself late, as after a pause. A single bound of 10 ms would wake the thread before most timers of a small pool. On a stable peer with 600 workers and two cores, timers waited up to 1.4 times a second in a surge, for 0.4 to 2 ms at the median and 6 ms at most. In the steady phase they did so once in several seconds.
+A timer waits if the sockets have been unread for 250 ms, or for 10 ms if the timer is itself late, as after a pause. A single bound of 10 ms would wake the thread before most timers of a small pool. On a stable peer with 600 workers and two cores, timers waited up to 1.4 times a second in a surge, for 0.4 to 2 ms at the median and 6 ms at most. In the steady phase they did so once in several seconds, and while the workers joined a cold peer up to six times a second, for 12 ms at most.
 
 ## What it gains
 
@@ -37,7 +37,15 @@ So the hand-over adds 60 to 100 µs to a round trip. **A lone message costs twic
 
 **On separate machines,** with nine stable peers and 4,000 hollow workers, the protocol thread went from 51% to 34% busy in the steady phase, beside 12% for the new thread. That build also had the new `Pacer`, and its pool started fewer tasks, so the two runs give no gain to this change alone.
 
+## What is left
+
+Among 10,000 workers at 6,400 starts a second, this thread was 20 to 26% busy. Messages still took about 27% of the protocol thread: encoding and queueing 9%, writing to stable peers 8%, decoding 4%, and reading 5%. No one place in those is over 2%, but for the system call that writes.
+
+A real worker was profiled once, on crowded cores. With 32 sleeping commands it took 3.7% of a core, a quarter of that to see that hidden paths stay hidden. A start of `sleep 0.3` took 4.5 ms more, of which links were about a tenth. We changed nothing there.
+
 ## Not built
+
+- **Writing an urgent message to a stable peer before its turn ends.** Turns took about 20 ms in a surge of 10,000 workers, so by our estimate a start would gain a tenth. Calls and their answers do not say yet whether they are urgent.
 
 - **Holding check-ins back,** so that they share a waking of the loop. By the table it would save a stable peer of 4,000 workers about 2% of a core, and no start would gain.
 - **Moving stable peers' links too.** They are still about a quarter of the loop's time. But a start passes four of them or more, and in a surge the new thread waited for a core as long as it ran.
