@@ -39,7 +39,7 @@ So the hand-over adds 60 to 100 µs to a round trip. **A lone message costs twic
 
 ## What is left
 
-Among 10,000 workers at 6,400 starts a second, this thread was 20 to 26% busy. Messages still took about 27% of the protocol thread: encoding and queueing 9%, writing to stable peers 8%, decoding 4%, and reading 5%. No one place in those is over 2%, but for the system call that writes.
+Among 10,000 workers at 6,400 starts a second, this thread was 20 to 26% busy. Messages still took about 27% of the protocol thread: encoding and queueing 9%, writing to stable peers 8%, decoding 4%, and reading 5%.
 
 A real worker was profiled once, on crowded cores. With 32 sleeping commands it took 3.7% of a core, a quarter of that to see that hidden paths stay hidden. A start of `sleep 0.3` took 4.5 ms more, of which links were about a tenth. We changed nothing there.
 

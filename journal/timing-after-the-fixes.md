@@ -22,6 +22,6 @@
 | **A call with 1 MB, ms** | 62 to 68 | 67 to 74 |
 | **A call with 100 MB, ms** | 490 to 501 | 513, 663 and 1,778 |
 
-Only Python's calls lost, by 3 to 12% at the median, and by a third with 100 MB. We did not trace that last row, whose runs differ threefold.
+Only Python's calls lost, by 4 to 17% at the median, and by a third with 100 MB. We did not trace that last row, whose runs differ threefold.
 
 A `map` of 3,000 calls is over too soon to show the cost of each. One of 50,000 had lost half its rate on later code, and [has most of it back](checks-after-a-call.md).
