@@ -9,3 +9,5 @@
 **Fix.** Only the moment of the snapshot matters, so both clients read the second head after the first page. A try that fails now costs one page.
 
 **Tests.** `BackupCommandsTest.viewsThatChangeWhileShard0IsReadDoNotMakeItBeginAgain`, and its twin in `test_backup.py`.
+
+**What the fix broke.** A snapshot of shard 0 now waits while the head is read, and an owner kept only four. Eight backups that began together took each other's, and `test_backups_that_begin_together_are_all_kept` failed twice on crowded cores. An owner now keeps 32, each with one page in memory. `BackupStoriesTest.eightBackupsThatBeginTogetherKeepTheirSnapshots` shows it.

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * or dropped costs its reader time, as it must begin that shard again.
  */
 public final class ShardSnapshots {
-  private static final int MOST_OPEN = 4;
+  /** More backups than this at once take each other's snapshots, and may all fail. */
+  private static final int MOST_OPEN = 32;
 
   private final int shard;
   private final ShardLog log;

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.allot.api.ApiError;
+import dev.allot.api.BackupHead;
 import dev.allot.api.BackupPage;
 import dev.allot.api.Job;
 import dev.allot.api.Lanes;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -360,6 +362,24 @@ class BackupStoriesTest {
 
     assertThat(backup.restarts()).isPositive();
     assertThat(restored.states(ids)).containsOnly(Task.State.WAITING);
+  }
+
+  @Test
+  void eightBackupsThatBeginTogetherKeepTheirSnapshots() {
+    Stage stage = original(1, 3);
+    String pool =
+        SimulatedBackup.<BackupHead>insist(stage, (api, reply) -> api.backups().head(reply)).pool();
+    UnaryOperator<String> read =
+        after ->
+            SimulatedBackup.<BackupPage>insist(
+                    stage, (api, reply) -> api.backups().page(pool, 0, after, reply))
+                .next();
+
+    List<String> cursors = IntStream.range(0, 8).mapToObj(_ -> read.apply(null)).toList();
+
+    assertThat(cursors)
+        .doesNotContainNull()
+        .allSatisfy(cursor -> assertThat(read.apply(cursor)).isNotEqualTo(cursor));
   }
 
   @Test
