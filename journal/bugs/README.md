@@ -63,6 +63,9 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Why there is no test |
 | --- | --- | --- |
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
+| storm-6 of 0.9.0, in part | [A copy is withheld after a later setback.](earlier-attempts-output-after-a-new-life.md) | `StoredOutputTest` requires that, as the copy does not name its run. |
+| phase-5, in part | [Steps inside steps hang a far larger farm.](steps-inside-steps-hang-a-large-farm.md) | It takes over 100,000 processes under the shipped unit. |
+| vault-2, in part | [A drained worker's output is a gap in backups.](backups-went-stale-once-output-was-dropped.md) | It is known only by reading. |
 | vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | It needs a client of 0.9.0. |
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
