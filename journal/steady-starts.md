@@ -43,7 +43,7 @@ In one pool of 1,200 workers, two peers with those flags had 26 and 33 young pau
 
 ## Reads
 
-A rarely used path runs on cold caches. On separate machines the opening of a job took about 1 ms of its home's thread, and half of that was in RocksDB, which was asked for the same eight rows each time. The submission and the settlement read them again. `ColdReads` now keeps the last 256 KB that its rehearsals found, and follows the shard's writes.
+A rarely used path runs on cold caches. On separate machines the opening of a job took about 1 ms of its home's thread, and half of that was in RocksDB, which was asked for the same eight rows each time. The submission and the settlement read them again. `ColdReads` now keeps the last 256 KB that its rehearsals found, and follows the shard's writes. On a young pool of three stable peers, whose rows were all in RocksDB's memory, the gain was within the noise: the opening took 3.0 and 2.7 ms with it, and 3.6 and 2.8 without, in turn.
 
 ## Short tasks
 
