@@ -13,6 +13,15 @@ These are the means of the middle fifth in ms, on five stable peers and 1,200 ho
 | No job | 3.9 | 0.3 | 0.2 | 0.2 | 0.6 | 1.8 |
 | In a job | 6.5 | 0.4 | 0.2 | 2.7 | 0.5 | 1.9 |
 
+With 10,000 workers, 1,000 lanes and 6,400 starts a second on separate machines, half of the urgent tasks were in jobs. Their means were:
+
+| | Wait | Client's way | HTTP thread | For the loop | Gateway, with the job's record | To the owner | Commit | Launch | The rest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Middle fifth | 21 | 1.7 | 0.3 | 0.9 | 5.1 | 0.8 | 7.0 | 2.7 | 2.1 |
+| Slowest 1% | 112 | 3.5 | 0.9 | 8.1 | 51.9 | 7.9 | 18.4 | 2.5 | 19.2 |
+
+A job's opening took 12 to 16 ms at the median, a submission's call and commit 8, and a call with no commit 4.
+
 ## Messages
 
 Counted in the simulator, with one seed: nine stable peers, 4,000 workers, and 120 urgent tasks a second, half of them in jobs. *Full* adds sixty backlogs of 50 ms to 10 minutes, in their seconds 30 to 60. Each figure is for one stable peer and second, and each change acts on its own kinds of message.
@@ -55,9 +64,19 @@ The first 130 fixes after 0.9.0 cost `short-tasks` nothing that we could see. Th
 
 Finding that a new task's key is new took 17 and 19% of the protocol threads, in two profiles of three peers on four cores. On a busy loop, a call that waits in its lane's line at the intake now has other threads look its keys up meanwhile (`AbsentRows`). The shard drops what they found of any key that it writes, and the call waits for them for 20 ms at most. At first idle loops did so too, which only delayed their calls, and failed three stories. The small calls of a quiet lane, and those deep in a flood, look for themselves as before. That left 6%, and 1.5% for the bookkeeping. Those four cores were full, so their rate was the same: 38,700 before and 37,500 after, with 0.090 and 0.093 ms of CPU for a task in all.
 
+With all the changes of that day, in turn on 32 quiet cores, and with the load cut to 32 s of which 16 count:
+
+| | 0.9.0 | Now |
+| --- | --- | --- |
+| Thousands a second | 78.3, 80.5, 85.3 | 82.2, 88.8, 83.7 |
+| Acceptance, p99 in ms | 875, 533, 772 | 520, 437, 395 |
+| CPU for a task, in ms | 0.187, 0.177, 0.162 | 0.199, 0.188, 0.183 |
+
+No run had a violation. So it is no slower, but its 4% lie within the noise, and each task takes 6% more CPU. **What 0.9.0 lost to 0.8.0 is not won back.**
+
 **A design that lost.** "Encode into a buffer that is used again" was in that last profile. Encoding took 8.6% of the protocol threads with it, and 8.3 and 10.3% without. It also needs an atomic field in code that is kept free of threads, so it is removed.
 
 ## What stands in the way
 
-- **A start into a job takes ten hops and two syncs.** With hops of 1.15 ms and a launch of 2.7, that is over 15 ms before any peer has computed. The opening must be durable before the task is stored, or a home that fails could seal a job whose task then runs. To overlap the two commits, a shard must store a task as tentative, and a new owner must ask the home about it. That is not built.
+- **A start into a job takes ten hops and two syncs.** With hops of 1.15 ms and a launch of 2.7, that is over 15 ms before any peer has computed. The opening must be durable before the task is stored, or a home that fails could seal a job whose task then runs. To overlap the two commits, a shard must store a task as tentative, and a new owner must ask the home about it. That is not built. Nor is a smaller step: an opening still waits if its shard has two batches uncommitted, where an urgent claim may be the fourth.
 - **Check-ins and parcels are three fifths of what is left.** Fewer check-ins would detect failures later. Feeding two of five seats lazily would let one slow replica delay commits. Letting settlements wait would delay the ends of more jobs after a takeover. These were only reasoned about.
