@@ -81,6 +81,8 @@ The figures are the worst of all sixty teams, over the ten minutes from the last
 - **Forgiving a first comer's whole lead lost.** On `soItIsAmongSixtyTeamsOnSlowDisks` with 2 to 9 shards, it was 2.9 to 12.2% short when it repaid all, up to 6.1% over when it repaid none, and at most 5.5% over now. Those windows are of two minutes.
 - **Brief tasks are not spared.** Every mix looks brief at first, and one of 90% brief tasks fills its slots with the other 10% within a second. Only the age of a lane's oldest run would tell, which its decider does not hear. That was reasoned, and not built.
 
+In full, on orders that we had not tuned to, the worst team was 0.4 and 1.7% off, and 0.6% with a pause of 2.5 s. With the benchmark's silent lanes, order 1 went from 16 to 0.2%, and used 58% of the slots in its first 20 s, against 68%.
+
 **On real peers,** the tester's script of sixteen teams and a pause now ends with the worst 0.8% off, where it was 10 to 12%.
 
 **Cost.** These are single runs on three real peers of 8 slots, with sixteen equal lanes, on four cores. Each sends 48 commands that sleep for 1 s, or 240 for 0.1 s. The two builds differ in much else.

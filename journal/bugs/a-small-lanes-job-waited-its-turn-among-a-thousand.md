@@ -7,3 +7,5 @@
 **Fix.** The opening and the settlement of a few tasks of one job run at once, if their lane has next to nothing waiting. A lane may skip the line 200 times a second on a shard, so a flood of small requests still waits for its turns.
 
 **Test.** `UrgentStartStoriesTest.aStartWaitsForNoTurnAmongAThousandOwnersOfBulkWork` took 767 ms for a task in a job, and allows 100. `LaneTurnsTest` has the bound.
+
+In the next run at that size, which had other changes too, the worst lane's p99 in the surge was 1.7 s.
