@@ -51,3 +51,9 @@ The wait of 13.4 s was probably that of a task on the killed worker. One stable 
 ## Seed 5200992
 
 On 0.9.0 this seed fails with "a flood of messages", and no message breeds in it. All 23 stable peers were paused for 894 s, and the simulated network kept all that was sent to them. In the instant of their waking they sent 78,823 answers to workers' check-ins, and 28,640 dates. The rest of the 200,000 were mostly reads of the feed, probably the calls that its two followers had given up meanwhile. `FloodCheck` is unchanged.
+
+## The meter in the swarm
+
+`StepSizeCheck` fails a seed in which one step reads and writes over 20,000 rows. The most in 250 seeds was 3,165. A bound of 1 MiB was tried first, but steps reached 27 MB. Most of those in a sample came from the fault that sends many tasks of 260 KB, which one round grants and one commit writes together. So a step is still not bounded in bytes there.
+
+No bounds are declared for the 380 collections in rows and messages. Each would have to be argued, and none was.

@@ -185,6 +185,21 @@ class StandInPoolTest {
     assertThat(sendSingleton(true)).hasSize(1);
   }
 
+  @Test
+  void aSingletonWaitsOnlyForItsNamesakesWhereThePoolKnowsNoLines() throws IOException {
+    answer(
+        "/v1/tasks",
+        body ->
+            body.isEmpty()
+                ? "{'tasks': []}"
+                : body.contains("\"singleton\":\"") || body.contains("in_line")
+                    ? "{'error': {'code': 'invalid', 'message': 'tasks[0].singleton: unknown field; the fields here are notify_to'}}"
+                    : "{'tasks': [{'id': '1-0-0', 'key': 'k', 'status': 'accepted', 'job_id': 7}]}");
+
+    assertThat(run(SlurmTool.SBATCH, Duration.ofSeconds(5), "-d", "singleton", "--wrap=:"))
+        .contains("Submitted batch job 7");
+  }
+
   /** Gives the requests that stored it. A rival is listed from the first of those on. */
   private List<String> sendSingleton(boolean rival) throws IOException {
     List<String> sent = new CopyOnWriteArrayList<>();

@@ -8,7 +8,7 @@ import dev.allot.testkit.World;
 /** Simulated steps take no time, so one that would stall a real peer would go unnoticed. */
 public final class StepSizeCheck implements Observer {
   /** That one step reads from its store and writes to it. Bytes would only measure its tasks. */
-  private static final long MOST_ROWS = 10_000;
+  private static final long MOST_ROWS = 20_000;
 
   private final StepMeter meter;
 

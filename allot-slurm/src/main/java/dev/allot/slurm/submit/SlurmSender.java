@@ -153,6 +153,15 @@ final class SlurmSender {
 
   /** A job runs without what this pool cannot do, if that changes nothing of its work. */
   private List<TaskRequest> without(String refusal, List<TaskRequest> tasks) {
+    if (refusal.matches("(?s)[^:]*singleton: (needs level|unknown field).*")) {
+      // No job is in a line yet, so it names them all.
+      warn.accept("singletons that are sent at once can overlap until `allot upgrade finish`");
+      Map<String, String> tags = new TreeMap<>(requireNonNull(tasks.getFirst().tags()));
+      tags.remove(SlurmTag.IN_LINE.key());
+      return tasks.stream()
+          .map(task -> task.toBuilder().singleton(null).tags(tags).build())
+          .toList();
+    }
     if (refusal.matches("(?s).*notify_(to|on)\\b.*")) {
       // A peer of an earlier release goes on to list all the fields that it knows.
       warn.accept(
@@ -160,16 +169,6 @@ final class SlurmSender {
               + refusal.replaceAll(".*notify_(to|on): |; the fields here.*", ""));
       return tasks.stream()
           .map(task -> task.toBuilder().notifyTo(null).notifyOn(null).build())
-          .toList();
-    }
-    if (tasks.getFirst().singleton() != null
-        && refusal.matches("(?s).*singleton\\b.*(needs level|the fields here).*")) {
-      // No job is in a line yet, so it names them all.
-      warn.accept("singletons that are sent at once can overlap until `allot upgrade finish`");
-      Map<String, String> tags = new TreeMap<>(requireNonNull(tasks.getFirst().tags()));
-      tags.remove(SlurmTag.IN_LINE.key());
-      return tasks.stream()
-          .map(task -> task.toBuilder().singleton(null).tags(tags).build())
           .toList();
     }
     return tasks;
