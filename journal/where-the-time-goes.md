@@ -163,9 +163,43 @@ How much of the wait belongs to the stable peers, and how much to workers that h
 
 The smallest cluster has nine stable peers of four cores in three zones, six such machines with 665 hollow workers each, three with one real worker each, and one for the clients. A hollow worker, from `allot bench-workers`, has the real protocol, links and certificate, and acts out its commands. Each build runs a short day of `blackbox/starts`.
 
+**Two runs were spoiled, and showed a bug.** The hollow workers' machines were full on an idle pool, and it never filled. We guessed that 665 workers were too many for four cores. A profile showed that [each TLS context stretched a password](bugs/tls-contexts-stalled-workers.md) for up to 100 ms, on the protocol thread. A worker that stalled was out of touch, so it renewed its certificate, and built its contexts again. Crowded real workers of 0.9.0 had the same circle. With the stretching turned off, the renewals still filled those machines, so we doubled their number.
+
+Then two builds of the stable peers ran once each, with the same 4,008 hollow workers. Each of 636,337 tasks got one right result. All of this cost 50 core-hours.
+
+| Median; worst lane's p99, ms | 0.9.0 with crowded real workers, above | 0.9.0 with hollow workers | With the new `Pacer` and the link thread (af682cc57) |
+| --- | --- | --- | --- |
+| Surge | 236; 4,424 | 114; 776 | 47; 537 |
+| The next 25 s | | 47; 422 | 20; 101 |
+| Steady | 32; 213 | 33; 800, or about 140 but for a cut that came 2 s early | 29; 127 |
+| The zone's return | 38; 5,054 | 46; 1,950 | 28; 676 |
+| Steady: the protocol thread | 48% | 51% | 34%, and 12% for the links |
+| Steady: a bare round trip, median | | 2.4 | 6.2 |
+| Slots held after the surge, of 32,000 | 50,600 | 51,900 | 34,100 |
+
+**So the steady wait was the stable peers', and five sixths of the surge's tail was the crowded workers'.** The three workers with machines of their own ran 18 urgent tasks in 0.9.0's steady phase, whose median of 30 ms was like the others'.
+
+The last column is not a fair measure of its two changes. The client's host withheld 39% of its CPU in the steady phase, and 0.9.0's pool carried half as many sleeping tasks again. Other hosts withheld up to 60%. We had meant to time each change on this cluster, and gave that up, as two runs differed more by their hosts than by their builds. The entries on [the steady start](steady-starts.md), [the link thread](link-thread.md), [views](cheap-views.md), [returning workers](returning-workers.md) and [surges](starts-in-a-surge.md) have what each change gains alone, mostly as counts and CPU time.
+
 ## The eighth question
 
 What breaks at 10,000 workers, 1,000 busy lanes and 5,600 starts a second, when a stable peer fails at the peak? Is every answer right, and do the shares hold? The fourth run lost its ledgers and had no fault. The smallest cluster has 15 stable peers, 24 machines with 417 hollow workers each, as 666 filled a machine of four cores, and one for the clients.
+
+Three builds ran once each, for 92 core-hours in all. The thousand teams had Zipf weights and a job each, and kept 240,000 commands of 50 ms to 96 s waiting. Each of 4,143,388 tasks got one right result, and none ran again.
+
+**The first run found a bug.** In the surge, every request of one small lane into its job hung for 30 to 45 s, while tasks in no job started. We first guessed at a pause that was charged to one owner of bulk work, and then at the client's connections. The second run logged the client's calls, and showed refusals for overload. [The lane's calls had waited their turn among a thousand others'](bugs/a-small-lanes-job-waited-its-turn-among-a-thousand.md). Making a token for each team also took 200 s, as [each went to every worker with all the others](bugs/each-new-token-sent-all-tokens-to-every-worker.md).
+
+| 10,032 workers, and starts a second | First run, f6cee61c5: median; worst lane's p99, ms | Third, 2ce638155 | Its bare round trip: median; p99 | Its stable machines: computing, in the kernel, disk, idle | Their protocol thread: running; waiting for a core |
+| --- | --- | --- | --- | --- | --- |
+| Idle: 120 | 18; 508 | 22; 530 | 4.2; 21 | 11, 13, 1, 74% | 18; 2% |
+| Surge, 20 s: 8,800 | 177; 44,992 | 177; 1,729 | 5.4; 29 | 47, 25, 1, 25% | 75; 17% |
+| Steady: 6,300 | 43; 1,968 | 21; 123 | 1.4; 6.6 | 26, 31, 3, 37% | 62; 19% |
+| A stable peer falls silent, and is removed: 6,400 | 31; 419 | 18; 152 | 1.4; 6.5 | 24, 30, 3, 40% | 60; 17% |
+| It comes back, and is filled: 6,400 | 35; 220 | 19; 191 | 1.3; 8.4 | 24, 30, 4, 41% | 58; 16% |
+
+That is 23 million commands an hour. In the third run the longest wait after the failure was 498 ms. Half of the workers had started eight commands 7.5 s into the surge, 90% after 19.4 s, and the last after 25.9 s. The worst team that was due 20 slots or more was 4.1% off over the 150 s from the steady phase, and 8.7% over the 210 s from the surge. No run lasted the ten minutes of the promise, and none had ten million waiting tasks or old results.
+
+A stable peer took 1.3 GB, and sent and heard 68,000 segments a second. Four sound ones were passed over for a second or two, and in the first run six times.
 
 ## The ninth question
 
