@@ -34,6 +34,18 @@ The next table has the last five together, on one commit with and without them, 
 
 No task ran again for the power cut in either. **The return's p99 did not improve on these four cores,** which the workers and their refilling fill by themselves. The count of 924 includes the surviving workers' links to the three returning peers.
 
+## At the edge of removal
+
+A zone is removed about 15 s into a cut, and its young tasks then run again. These cuts ended just before that, with 300 workers and 400 young tasks. The two builds ran in turn.
+
+| The cut | Without: handshakes; p99 in ms; tasks that ran again | With |
+| --- | --- | --- |
+| 12 s | 752; 1,280; 0 | 386; 295; 0 |
+| 14 s | 1,778; 1,366; **28** | 384; 425; 0 |
+| 14 s | 1,672; 2,226; **53** | 489; 738; 0 |
+
+So fewer dials left more slack, and not less.
+
 ## Options that were not built
 
 - **Retries that slow down to 10 s.** A parked task waits for a fixed time, so any delay loses those whose wait ends within it. The owner would have to wait longer for every dead worker, or the worker would have to know each of its deadlines. A worker still calls its two watchers every second, so `ReturningWorkerStoriesTest` finds the same edge before and after: a task of 68 s outlasts a cut of 84 s, and not one of 85. The cost is in a double fault. If both watchers have died too, and so has a stand-in, the next is tried 5 s later.
