@@ -17,6 +17,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
 | | [A job fails late for a call that its caller refuses.](../checks-after-a-call.md) | `test_executor_job.py` |
 | Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds in its folder](calls-lost-their-working-folder.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
+| Q21, in part | [A large rerun in a full lane loses its order.](limited-jobs-lose-their-order.md) | `LostOrderStoriesTest` |
 | Q22, Q62 | [Job ids outgrow 32 bits, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `KernelLimitsTest` |
 | caller-16 | [A task follows at most 1,000 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |

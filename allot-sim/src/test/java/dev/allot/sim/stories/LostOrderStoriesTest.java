@@ -3,11 +3,13 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
 import dev.allot.api.TaskBatch;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways in which a job that runs one task at a time used to lose the order of its items. */
 class LostOrderStoriesTest {
@@ -104,12 +107,35 @@ class LostOrderStoriesTest {
   @Test
   @Tag("sweep")
   void aRerunOfSeveralRequestsBeginsWithItsFirstItems() {
+    cancelALargeJob();
+    stage.rerun("a", "big0");
+
+    assertItsFirstItemsRun();
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "Q21: a rerun sends its last items first, and must start those to make room",
+      withExceptions = AssertionError.class)
+  void alsoInALaneThatHasNoRoomForItAll() {
+    cancelALargeJob();
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, null, null, 5_000L)));
+    stage.world.runForMs(1_000);
+    var _ = catchThrowable(() -> stage.rerun("a", "big0"));
+
+    assertItsFirstItemsRun();
+  }
+
+  private void cancelALargeJob() {
     Lists.partition(
             jobs("big", 1, 12_000, STEP.toBuilder().maxRunning(2).hold(true).build()), 6_000)
         .forEach(stage::submit);
     stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "big0", reply));
     stage.world.runForMs(10_000);
-    stage.rerun("a", "big0");
+  }
+
+  private void assertItsFirstItemsRun() {
     stage.world.runForMs(2_000);
 
     assertThat(stage.runs(_ -> true))
