@@ -17,6 +17,8 @@ Only the last was built.
 
 The thread looks every 200 ms while any task runs. It writes the streams that it has seen before and that have grown, and deletes a draft once its stream has a file or a recorded result. The next process finds the drafts among the ended files, and serves one if the stream has no other. 0.9.0 lets them expire.
 
+At first a line that `allot logs` had shown could still be lost, as a second reader saw. Such a read now writes the draft before it answers, and waits up to a second for that. `submit --wait` keeps its own copy, and does not wait.
+
 No design can keep the last moment, as bytes that are still in the pipe go with the peer too. This one loses up to 0.4 s of a task's start, and 0.2 s later on. Nothing is synced, so a power cut loses more.
 
 ## What it costs

@@ -85,7 +85,7 @@ class LostOutput(OutputCase):
         [sent] = self.client.submit([TaskRequest("a", command, at_most_once=True, suspend=False)])
         assert sent.id
         wait_until(lambda: self.client.task(str(sent.id)).state == "running")
-        wait_until(lambda: any(p.stat().st_size for p in self.folder.rglob("*.out.draft")))
+        wait_until(lambda: self.allot("logs", str(sent.id)))
         self.kill_peer(self.index_of_peer(sent.id))
         self.allot("up")
         self.client.wait(sent.id)

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class OutputDrafts implements AutoCloseable {
   static final String SUFFIX = ".draft";
   private static final long PERIOD_MS = 200;
+  private static final long PATIENCE_MS = 1_000;
 
   /** Where a stream's draft goes. */
   interface Place {
@@ -61,6 +63,22 @@ final class OutputDrafts implements AutoCloseable {
     }
   }
 
+  /** Writes the stream's draft now. A hung disk holds up the action only for a moment. */
+  void saveThen(RunOutput run, Output.Stream stream, Runnable action) {
+    Runnable save =
+        () -> {
+          byte[] bytes = run.of(stream).onlyInMemory();
+          if (bytes != null) {
+            extend(drafts.computeIfAbsent(run.of(stream), _ -> new Draft()), bytes, run, stream);
+            watch();
+          }
+        };
+    var _ =
+        CompletableFuture.runAsync(save, thread)
+            .orTimeout(PATIENCE_MS, MILLISECONDS)
+            .whenComplete((_, _) -> action.run());
+  }
+
   private void look() {
     due.set(false);
     Map<OutputLog, Draft> next = new HashMap<>();
@@ -71,7 +89,7 @@ final class OutputDrafts implements AutoCloseable {
         if (bytes != null) {
           Draft draft = drafts.remove(printed);
           next.put(printed, draft == null ? new Draft() : draft);
-          if (draft != null && bytes.length > draft.bytes && !printed.hasEnded()) {
+          if (draft != null && !printed.hasEnded()) {
             extend(draft, bytes, run, stream);
           }
         }
@@ -88,6 +106,9 @@ final class OutputDrafts implements AutoCloseable {
   }
 
   private void extend(Draft draft, byte[] bytes, RunOutput run, Output.Stream stream) {
+    if (bytes.length <= draft.bytes) {
+      return;
+    }
     try {
       Path path = draft.path != null ? draft.path : place.prepare(run, stream);
       draft.path = path;

@@ -166,7 +166,13 @@ public final class OutputStore implements AutoCloseable {
           if (piece != null) {
             awaited.read(fileName(task, attempt.number(), query.stream()), piece, query.ahead());
           }
-          reply.accept(piece);
+          RunOutput output = running.get(attempt);
+          // What was shown must not vanish. A reader keeps its own copy, and must not wait.
+          if (output != null && piece != null && !piece.ended() && !query.reader()) {
+            drafts.saveThen(output, query.stream(), () -> reply.accept(piece));
+          } else {
+            reply.accept(piece);
+          }
         };
     keeper.execute(
         () -> {

@@ -415,6 +415,16 @@ class OutputTest {
     TestRunner.await(() -> afterACrash().isEmpty());
   }
 
+  @Test
+  void whatWasShownOfARunningTaskOutlastsACrashAtOnce() {
+    OutputStore store = open();
+    RunOutput run = begin(store, launch("task", TaskRequest.builder("a")));
+    var _ = run.stdout().append(UTF_8.encode("begun\n"));
+
+    assertThat(read(store, "task", 0).bytes()).asString(UTF_8).isEqualTo("begun\n");
+    assertThat(afterACrash()).isEqualTo("begun\n");
+  }
+
   private String afterACrash() {
     try (var next = new OutputStore(folder, 1 << 20, () -> now, inTouch, new Log(_ -> {}))) {
       Runner.Output piece = read(next, "task", 0);
