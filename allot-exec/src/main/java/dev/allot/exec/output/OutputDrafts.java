@@ -2,6 +2,7 @@ package dev.allot.exec.output;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.Output;
 import dev.allot.log.Log;
 import java.io.IOException;
@@ -125,5 +126,6 @@ final class OutputDrafts implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(thread, PATIENCE_MS, MILLISECONDS);
   }
 }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
@@ -280,6 +281,8 @@ public final class OutputStore implements AutoCloseable {
     held.keySet().forEach(this::keep);
     keeper.shutdown();
     drafts.close();
+    // So that nothing is written to a folder that is being removed.
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(keeper, WAKE_PERIOD_MS, MILLISECONDS);
   }
 
   void wake() {
