@@ -153,12 +153,13 @@ final class LaneAccount {
    */
   void advance(LaneTally tally, double driftMs, Memory memory, long nowMs) {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
-    opened = true;
     countedAtMs = nowMs;
     unreportedDueMs += (due - inherited) * elapsedMs;
     double ended = tally.sum(PartReport::runs);
-    endsUntilMs = ended > endedRuns ? nowMs + ENDS_COUNT_MS : endsUntilMs;
+    // A new decider's first leaps are what the last one had yet to delegate, and to report as due.
+    endsUntilMs = ended > endedRuns || !opened ? nowMs + ENDS_COUNT_MS : endsUntilMs;
     endedRuns = ended;
+    opened = true;
     double inLedgersMs = tally.lagMs(nowMs);
     double nextMs = inLedgersMs + undelegatedMs + due * elapsedMs * (1 - driftMs / DRIFT_FADES_MS);
     average(lagMs - inLedgersMs - undelegatedMs, elapsedMs);
