@@ -35,6 +35,21 @@ So the hand-over adds 60 to 100 µs to a round trip. **A lone message costs twic
 
 **Urgent messages** first left at the end of their turn like all others. With three stable peers and 900 hollow workers on four cores, leaving at once made them earlier by 0.1 ms at the median of the steady phase and by 0.5 to 1 ms at its p90. In a surge it was 4 ms, and 17 to 21.
 
+**In a pool,** `blackbox/fleet ./allot 1800 --lasts idle=4 surge=15 settling=0 steady=15` ran on 32 cores, at f4067ac73 and with its thread left out, three times each in turn. Every answer was right. The steady phase follows the surge at once, so the peers are young.
+
+| Start wait in ms, by run | On the loop | On the thread |
+| --- | --- | --- |
+| Surge: median | 11.6, 10.1, 16.1 | 10.2, 10.1, 11.1 |
+| Its p99 | 121, 72, 270 | 67, 80, 74 |
+| The worst lane's p99 | 146, 144, 335 | 100, 102, 88 |
+| Steady: median | 8.1, 8.4, 8.8 | 8.4, 7.7, 8.3 |
+| Its p99 | 19, 31, 21 | 17, 16, 17 |
+| The worst lane's p99 | 37, 71, 24 | 20, 17, 19 |
+| A stable peer's CPU, mean, s | 65, 63, 65 | 67, 63, 66 |
+| Seconds for which the host withheld CPUs | 3, 5, 28 | 12, 1, 4 |
+
+So it shortens the tail, and leaves the median where it was. The third run on the loop had the worst host.
+
 **On separate machines,** with nine stable peers and 4,000 hollow workers, the protocol thread went from 51% to 34% busy in the steady phase, beside 12% for the new thread. That build also had the new `Pacer`, and its pool started fewer tasks, so the two runs give no gain to this change alone.
 
 ## What is left
