@@ -10,4 +10,4 @@
 
 **Test.** `SmallTeamsStoriesTest.soTheyDoIfTheOthersComeAfterAPause` was an expected failure.
 
-**Two stories changed,** as they asserted what this gives up. `teamsThatCameTogetherSoonBorrowTheIdlePool` wanted two teams of thirty to fill the pool in 3 s. Its successor allows 6.1 s, and two more stories bound the wait of two teams of three, and of a lone team. `aLaneThatWaitsForWantOfCpuCgroupsIsToldSo` now waits for its borrower to fill the pool before it looks.
+**Three stories changed,** as they asserted what this gives up. `teamsThatCameTogetherSoonBorrowTheIdlePool` wanted two teams of thirty to fill the pool in 3 s. Its successor allows 6.1 s, and two more stories bound the wait of two teams of three, and of a lone team. `aLaneThatWaitsForWantOfCpuCgroupsIsToldSo` now waits for its borrower to fill the pool before it looks. Three cases of `teamsWhoseTasksAllFailKeepNoMachineFromAnother` allow 1.2 s more, which is the hold.

@@ -90,14 +90,15 @@ class SickWorkerStoriesTest {
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
+  /** The three shortest times include the 1.2 s before a lone backlog borrows. */
   @ParameterizedTest
-  @CsvSource({"1, 2", "2, 3", "3, 3", "5, 8", "8, 15", "20, 15", "59, 32"})
-  void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams, int withinSeconds) {
+  @CsvSource({"1, 3200", "2, 4200", "3, 4200", "5, 8000", "8, 15000", "20, 15000", "59, 32000"})
+  void teamsWhoseTasksAllFailKeepNoMachineFromAnother(int failingTeams, int withinMs) {
     send(3_000, 0, failingTeams, "false");
     stage.world.runForMs(5_000);
 
     send(500, TEAMS - 1, 1, "sleep", "600");
-    stage.world.runForMs(withinSeconds * 1_000L);
+    stage.world.runForMs(withinMs);
 
     assertThat(stage.slotsUsed(1_000, "t59")).isGreaterThan(6.8 * SLOTS);
     assertThat(troubles()).isEmpty();
