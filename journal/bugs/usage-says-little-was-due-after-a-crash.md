@@ -24,6 +24,8 @@ A model tester of the mends found both on real peers. **No fix was tried**, as t
 
 ## A later try
 
-A lane's fall in lag now counts as use only if one of its tasks has ended in the last 5 s. Otherwise the reports show all its tasks, and a leap can only come from a peer that came or went. That mended last-shares-2 for lanes of long tasks, and its story passes.
+Work that is taken back is now kept in two generations of a minute each, so no amount inherits an earlier one's deadline. That mended last-shares-2, and its story passes.
 
-It did not mend the other two. A peer that joins gave steps from 3.0 to over 5 slots for 4, and an owner that came back gave 15.3 and then 29.8 for 20. There a shard carries its last due on, while the decider gives the lane's due to whichever shard it renews next. A mend would have the decider count dues for each shard, and drop those of a silent one. That was not built.
+A first try (dea308b1f) counted a fall in lag as use only if one of the lane's tasks had ended in the last 5 s. It passed that story too, but lost what was due during a change of owner: `SumsStoriesTest.aNewOwnerLosesNoDues` got 97.5%. It was removed.
+
+Neither mended the other two. With the first try, a peer that joins gave steps from 3.0 to over 5 slots for 4, and an owner that came back gave 15.3 and then 29.8 for 20. There a shard carries its last due on, while the decider gives the lane's due to whichever shard it renews next. A mend would have the decider count dues for each shard, and drop those of a silent one. That was not built.

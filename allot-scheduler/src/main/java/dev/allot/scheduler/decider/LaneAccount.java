@@ -46,8 +46,6 @@ final class LaneAccount {
   /** Work that was taken back, and does not count again within this time, is lost. */
   private static final long COMES_BACK_MS = 60_000;
 
-  private static final long ENDS_COUNT_MS = 5_000;
-
   /** A silent decider is replaced within this time of its last delegation. */
   private static final double LONGEST_GAP_MS = 5_000;
 
@@ -120,8 +118,7 @@ final class LaneAccount {
   private double lagMs;
   private double undelegatedMs;
   private double unreportedDueMs;
-  private double endedRuns;
-  private long endsUntilMs;
+  private double earlierTakenBackMs;
   private double takenBackMs;
   private long takenBackUntilMs;
   private long countedAtMs;
@@ -155,10 +152,6 @@ final class LaneAccount {
     double elapsedMs = opened ? (double) (nowMs - countedAtMs) : 0;
     countedAtMs = nowMs;
     unreportedDueMs += (due - inherited) * elapsedMs;
-    double ended = tally.sum(PartReport::runs);
-    // A new decider's first leaps are what the last one had yet to delegate, and to report as due.
-    endsUntilMs = ended > endedRuns || !opened ? nowMs + ENDS_COUNT_MS : endsUntilMs;
-    endedRuns = ended;
     opened = true;
     double inLedgersMs = tally.lagMs(nowMs);
     double nextMs = inLedgersMs + undelegatedMs + due * elapsedMs * (1 - driftMs / DRIFT_FADES_MS);
@@ -167,9 +160,7 @@ final class LaneAccount {
       // Its tasks may begin and end between two reports, and it was due all that they used.
       double waited = Math.max(0, due - served);
       double usedMs = lagMs + waited * elapsedMs - nextMs;
-      double unseenMs = beyondTakenBackMs(usedMs, nowMs);
-      // While none ends, the reports show them all, and the lag leaps only as peers come and go.
-      unreportedDueMs += nowMs < endsUntilMs ? unseenMs : 0;
+      unreportedDueMs += beyondTakenBackMs(usedMs, nowMs);
       nextMs = (nextMs + usedMs) * Math.max(0, 1 - elapsedMs / IDLE_FADES_MS);
     }
     double fadedMs = Math.max(BOUND_MS, Math.abs(wasBehindMs) - EXCESS_FADES * elapsedMs);
@@ -198,9 +189,16 @@ final class LaneAccount {
    * is not due again if the worker comes back.
    */
   private double beyondTakenBackMs(double usedMs, long nowMs) {
-    takenBackUntilMs = -usedMs > takenBackMs ? nowMs + COMES_BACK_MS : takenBackUntilMs;
-    double netMs = usedMs - (nowMs < takenBackUntilMs ? takenBackMs : 0);
+    if (nowMs >= takenBackUntilMs) {
+      // Each amount is kept for at least one period and at most two.
+      earlierTakenBackMs = nowMs < takenBackUntilMs + COMES_BACK_MS ? takenBackMs : 0;
+      takenBackMs = 0;
+      takenBackUntilMs = nowMs + COMES_BACK_MS;
+    }
+    double netMs = usedMs - takenBackMs;
     takenBackMs = Math.max(0, -netMs);
+    netMs = Math.max(0, netMs) - earlierTakenBackMs;
+    earlierTakenBackMs = Math.max(0, -netMs);
     return Math.max(0, netMs);
   }
 
