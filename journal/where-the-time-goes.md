@@ -204,3 +204,33 @@ A stable peer took 1.3 GB, and sent and heard 68,000 segments a second. Four sou
 ## The ninth question
 
 It is the first again, on the code that the last two led to. It also asks whether the shares hold for the ten minutes from a surge, and how soon starts are quick again after all stable peers lose power. Hollow workers launch nothing, so only real ones can answer it. The cluster is that of the first run, so that the two can be set side by side.
+
+One run of 3ee59739f cost 182 core-hours. Each of 699,271 tasks got one right result. Nothing failed in the ten minutes from the surge. Then a zone was cut off for 80 s, and 40 s after its return all stable peers lost power for 45 s. Three of them ran under async-profiler. The host of one withheld half of its CPU for the first six minutes, and it was relieved for most of that time.
+
+**The limit** is 8 ms, as in the first run, and 13 for a start into a job, whose record takes four more hops and a sync. Half of these starts are such. The bare figures here are single round trips, of which a start needs three or five.
+
+| Phase, and starts a second | Median; worst lane's p99, ms: 0.9.0 | Now | Medians: no job; in a job | Bare round trip: median; p99 | Stable machines: computing, in the kernel, disk, idle | Protocol thread, and links: running; waiting for a core | Worker machines: computing, in the kernel, idle | Most of the slowest 1% went into |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle: 120 | 31; 133 | 27; 122 | 25; 30 | 2.8; 28 | 9, 14, 2, 70% | 18; 2%, and 10; 2% | 5, 3, 91% | Delivery and launches, on workers that had run nothing |
+| Surge: 3,800 | 236; 4,424 | 33; 514 | 28; 41 | 2.9; 41 | 31, 27, 3, 37% | 54; 17%, and 15; 15% | 31, 17, 51% | Launches and their reports, on crowded machines: 537 of 660 ms |
+| The next 55 s: 880 | 82; 1,743 | 19; 71 | 16; 22 | 2.6; 32 | 12, 19, 4, 58% | 30; 4%, and 10; 3% | 11, 9, 78% | Launches and delivery |
+| Steady: 600 | 32; 213 | **15.6; 65** | 13; 18 | 2.0; 25 | 10, 17, 3, 63% | 26; 3%, and 9; 2% | 10, 8, 80% | The same. 58% ran on the 17 machines that lost over a tenth of their CPU, which got 13% of all. |
+| The next 285 s: 600 | | 15.9; 88 | 13; 18 | 2.4; 13 | 10, 18, 3, 64% | 26; 3%, and 9; 2% | 9, 9, 80% | No one stage |
+| Cut: 400 | 21; 197 | 18; 92, and 412 in its first 5 s | 14; 21 | 2.2; 10 | 10, 17, 3, 66% | 27; 3%, and 10; 2% | 10, 8, 78% | Jobs' records, until the takeover |
+| Return: 1,100 | 38; 5,054 | 18; **1,063** | 15; 21 | 2.0; 9 | 17, 23, 3, 50% | 33; 10%, and 14; 9% | 12, 11, 72% | Commits, of the job's record and of the task: 792 of 870 ms |
+
+The column for 0.9.0 is the sixth run, on other hosts. A typical steady start spent 2.1 ms on its way from the client, 0.6 at the gateway's threads and to the owner, 3.1 on its job's record, averaged over both kinds, 3.3 on its commit, 3.4 on its launch, and 3.3 on delivery and the report. **So the median is within twice the limit for each kind,** and no machine was full.
+
+In the surge, half of the machines had started 256 commands after 7.9 s, 90% after 9.8 s, and the last after 14.3 s. The backlogs arrived over 8 s.
+
+**Shares hold.** The backlogs held 31,988 of 32,000 slots after the surge, where 0.9.0's held 50,600. The worst team was 0.9% off over the ten minutes from the surge, against 29.8%. With tasks credited as they end it was 9.3%, and 3.1% over the 755 s from the steady phase, faults included. In the first span a quarter of the slot-time belonged to tasks that had yet to end. We did not check how much of the 9.3% is the chance of a small team's lengths.
+
+**After the power cut,** the stable peers listened within 1.6 s of each other, and the first task started 4 s later. No worker was suspected. The clients had some 5,000 requests waiting. The median was back at 24 ms 28 s after the peers listened. The p99 was 430 to 920 ms from 38 to 53 s, and under 90 afterwards. Sound stable peers were passed over four times in that minute. In all, 3,703 tasks ran again. We did not record when, but only the cut removed any worker.
+
+## What stands in the way
+
+- **A zone's return misses its target fourfold, for four seconds.** The p99 of those seconds was 339, 1,249, 799 and 664 ms, and nine tenths of that was commits. Handshakes took only 6% of a core, so they are no longer the cause. Three stable peers and 1,312 workers were admitted within four seconds, by 19 views, while shards were copied and 10,000 slots refilled. We did not separate these. The next step is to time a commit's own stages then.
+- **A start into a job pays for two commits in a row.** That is 5 ms of its median here, and 15 at 10,000 workers. [Overlapping them](steady-starts.md#what-stands-in-the-way) needs tentative tasks.
+- **The steady tail is mostly the hosts'.** A bare round trip had a p99 of 13 to 25 ms, and a start needs three or five. These machines cannot show a p99 much under 60.
+- **At 10,000 workers the protocol thread is 62% busy, and waits for a core a third as long.** The kernel takes another 1.2 cores for 68,000 segments a second. No function stands out in the profile, so fewer packets must come first.
+- **A surge at that size runs on cold code.** The optimising compiler takes two thirds of a core, turns grow long, and [sound peers are passed over](starts-in-a-surge.md).

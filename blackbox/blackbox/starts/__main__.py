@@ -263,6 +263,8 @@ def report_day(
     surge, steady, end = day["surge"].since, day["steady"].since, day["rapid"].until
     unfair = []
     for since, until in (surge, min(end, surge + phases.JUDGED_FROM_S)), (steady, end):
+        if until == since:
+            continue
         words, error = shares(since, until)
         span = (
             f"in the {until - since:.0f} s from the {'surge' if since == surge else 'steady phase'}"
