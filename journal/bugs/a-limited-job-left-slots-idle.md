@@ -12,3 +12,5 @@ Id: heavy-2. The fix for [limited jobs with many queues](a-limited-job-with-prio
 
 **Tests.** `ItemOrderStoriesTest.smallTasksStartBehindManyQueuesThatWaitForALargePeer`, whose two cases failed before.
 `UnkeptJobRulesStoriesTest.smallItemsStartBehindOverAThousandThatWaitForALargePeer` failed with the first fix.
+
+**A third form.** The control of the tester's second script, with 6,000 large tasks in one queue, stalled too. A shard asked permits only for the tasks that it had on the heap. It now reads on behind the last that has one (`soDoThoseBehindThousandsInOneQueue`).

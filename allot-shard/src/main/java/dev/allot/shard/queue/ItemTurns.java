@@ -1,5 +1,6 @@
 package dev.allot.shard.queue;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
@@ -193,7 +194,8 @@ final class ItemTurns {
       all.add(new Listed(turnOf(queue, itemAt(queue, 0), Turn.State.KEPT_BACK)));
       return;
     }
-    int most = permitted.get(queue).size() + Math.min(limit, MOST_LISTED);
+    int had = permitted.get(queue).size();
+    int most = had + Math.min(limit, MOST_LISTED);
     Turn last =
         turnOf(queue, queue.items != null ? Turn.NO_ITEM : Long.MIN_VALUE, Turn.State.READY);
     if (queue.items != null) {
@@ -207,6 +209,12 @@ final class ItemTurns {
       return;
     }
     List<OpenTask> tasks = queue.firstUnclaimed(most + 1);
+    if (had >= MOST_LISTED && tasks.size() <= had) {
+      // All on the heap have permits. If they wait for one large peer, other queues must not.
+      most -= had;
+      unclaimed -= had;
+      tasks = queue.unclaimedAfter(Iterables.getLast(permitted.get(queue)), most + 1);
+    }
     long item = last.item();
     for (int i = 0; i < tasks.size(); i++) {
       OpenTask task = tasks.get(i);

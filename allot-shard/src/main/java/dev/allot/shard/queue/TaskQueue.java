@@ -12,6 +12,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.QueueTimes;
+import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.spec.TaskSpec;
 import dev.allot.spec.WaitKind;
@@ -19,7 +20,11 @@ import dev.allot.task.TaskRef;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tasks of one {@link QueueKey}, in order of arrival. Only its first few are ever on the heap. */
@@ -290,6 +295,24 @@ public final class TaskQueue {
     return skipping
         ? List.of()
         : requireNonNullElse(batch.unlessLost(() -> front.firstFew(most)), List.of());
+  }
+
+  /**
+   * The unclaimed tasks among so many rows after this one, which may lie beyond those on the heap.
+   */
+  List<OpenTask> unclaimedAfter(TaskRef task, int rows) {
+    Supplier<List<OpenTask>> read =
+        () ->
+            LongStream.range(task.index() + 1, front.tail())
+                .limit(rows)
+                .mapToObj(index -> new TaskRef(id, index))
+                .flatMap(
+                    ref ->
+                        Stream.ofNullable(batch.read(RowKeys.task(ref)))
+                            .map(row -> parts.read(ref, row)))
+                .filter(Objects::nonNull)
+                .toList();
+    return requireNonNullElse(batch.unlessLost(read::get), List.of());
   }
 
   public FailingPeers failingPeers() {

@@ -134,6 +134,20 @@ class UnkeptJobRulesStoriesTest {
     assertThat(job(stage, "j").succeeded()).isEqualTo(40);
   }
 
+  @Test
+  void soDoThoseBehindThousandsInOneQueue() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 4), peers(1, 8, "large"));
+    stage.submit(
+        IntStream.range(0, 3_000)
+            .mapToObj(i -> item(i).priority(0).slots(8).sleepMs(600_000L).build())
+            .toList());
+    stage.world.runForMs(2_000);
+    stage.submit(IntStream.range(3_000, 3_040).mapToObj(i -> item(i).priority(0).build()).toList());
+    stage.world.runForMs(3_000);
+
+    assertThat(job(stage, "j").succeeded()).isEqualTo(40);
+  }
+
   /** Its priority gives it a queue of its own. */
   private static TaskRequest.Builder item(int number) {
     return sleep("j", 10).key("j:" + number).priority(600 - number).maxRunning(10_000);
