@@ -301,7 +301,7 @@ public final class TaskQueue {
    * The unclaimed tasks among so many rows after this one, which may lie beyond those on the heap.
    */
   List<OpenTask> unclaimedAfter(TaskRef task, int rows) {
-    Supplier<List<OpenTask>> read =
+    Supplier<@Nullable List<OpenTask>> read =
         () ->
             LongStream.range(task.index() + 1, front.tail())
                 .limit(rows)
@@ -312,7 +312,7 @@ public final class TaskQueue {
                             .map(row -> parts.read(ref, row)))
                 .filter(Objects::nonNull)
                 .toList();
-    return requireNonNullElse(batch.unlessLost(read::get), List.of());
+    return requireNonNullElse(batch.unlessLost(read), List.of());
   }
 
   public FailingPeers failingPeers() {
