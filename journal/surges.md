@@ -81,7 +81,9 @@ The figures are the worst of all sixty teams, over the ten minutes from the last
 - **Forgiving a first comer's whole lead lost.** On `soItIsAmongSixtyTeamsOnSlowDisks` with 2 to 9 shards, it was 2.9 to 12.2% short when it repaid all, up to 6.1% over when it repaid none, and at most 5.5% over now. Those windows are of two minutes.
 - **Brief tasks are not spared.** Every mix looks brief at first, and one of 90% brief tasks fills its slots with the other 10% within a second. Only the age of a lane's oldest run would tell, which its decider does not hear. That was reasoned, and not built.
 
-In full, on orders that we had not tuned to, the worst team was 0.4 and 1.7% off, and 0.6% with a pause of 2.5 s. With the benchmark's silent lanes, order 1 went from 16 to 0.2%, and used 58% of the slots in its first 20 s, against 68%.
+In full, on orders that we had not tuned to, the worst team was 0.4 and 1.7% off, and 0.6% with a pause of 2.5 s. With the benchmark's silent lanes, order 1 went from 16 to 0.2%, and used 58% of the slots in its first 20 s, against 68%. Those runs came before the rule on lag was narrowed. After that, orders 2, 3, 9 and 10 gave 3.1, 0.9, 2.9 and 0.9%.
+
+**On 4,000 real workers,** in one run from before it too, the worst team was 0.9% off over the ten minutes from the surge, and 9.3% with tasks credited as they end.
 
 **On real peers,** the tester's script of sixteen teams and a pause now ends with the worst 0.8% off, where it was 10 to 12%.
 
@@ -95,7 +97,7 @@ In full, on orders that we had not tuned to, the worst team was 0.4 and 1.7% off
 
 The clients' own start-up bounds that `make`. A simulated surge uses 69 to 72% of the slots in its first 20 s.
 
-**Guard.** Of `swarm --shares` seeds 77001 to 77200, 17 fail by the mended judge, as many as on 0.9.0. Seven leave a backlog under half its due, where six did.
+**Guard.** Of `swarm --shares` seeds 77001 to 77200, 17 fail by the mended judge, as many as on 0.9.0. Seven leave a backlog under half its due, where six did. Of 150 fresh seeds, 8830001 to 8830150, six fail. The other 350 of the guard were not run, and neither set was run on the last two changes of the scheduler.
 
 ## What no scheduler can do
 
