@@ -149,7 +149,7 @@ One run of 184c12aa3 cost 145 core-hours. Each of 612,076 tasks got one right re
 
 The simulator had predicted 1.2 times the slots and two shares for a first comer. The real pool held 1.58 times its slots, as before, and one team had 5.7 shares in the surge. We did not trace the difference. Our guess is that real clients take many seconds to send their backlogs, so that a lane's demand passes twice its sure share late, and that rushes then lie too far apart to count as one surge. The limit stays for what it gains in the simulator, where the orders of arrival are paired.
 
-## What stands in the way
+## What stood in the way of 0.9.0
 
 1. **A returning zone saturates the stable peers' protocol threads for about ten seconds.** In the third run they ran for 70% of that time and waited for a core for 20%, beside handshakes and the compiler. All 1,300 workers are admitted within seconds, and everything waits in one order behind their refilling. Admitting about 128 a second [gained little in the simulator](surges.md#a-returning-zone).
 2. **A surge starts too many borrowers,** as above. [A limit on first comers](surges.md) ends that in the simulator, and not on real machines. Give `SurgeFigures` the real clients' pace of sending first.
@@ -227,7 +227,11 @@ In the surge, half of the machines had started 256 commands after 7.9 s, 90% aft
 
 **After the power cut,** the stable peers listened within 1.6 s of each other, and the first task started 4 s later. No worker was suspected. The clients had some 5,000 requests waiting. The median was back at 24 ms 28 s after the peers listened. The p99 was 430 to 920 ms from 38 to 53 s, and under 90 afterwards. Sound stable peers were passed over four times in that minute. In all, 3,703 tasks ran again. We did not record when, but only the cut removed any worker.
 
-## What stands in the way
+## The tenth question
+
+The rule for a surge changed once more after that run (ee212ca25), and one draw of the teams' arrivals says little. Do the shares hold again, on the last code? The cluster of the seventh question is enough, as hollow workers showed 0.9.0's fault too.
+
+## What stands in the way now
 
 - **A zone's return misses its target fourfold, for four seconds.** The p99 of those seconds was 339, 1,249, 799 and 664 ms, and nine tenths of that was commits. Handshakes took only 6% of a core, so they are no longer the cause. Three stable peers and 1,312 workers were admitted within four seconds, by 19 views, while shards were copied and 10,000 slots refilled. We did not separate these. The next step is to time a commit's own stages then.
 - **A start into a job pays for two commits in a row.** That is 5 ms of its median here, and 15 at 10,000 workers. [Overlapping them](steady-starts.md#what-stands-in-the-way) needs tentative tasks.
