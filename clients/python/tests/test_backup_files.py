@@ -106,6 +106,19 @@ class BackupFilesTest(unittest.TestCase):
             time.sleep(0.1)
         return pool
 
+    def start_worker(self, pool: Client, addresses: list[str]) -> None:
+        worker = [*map(str, cast(list[str], self.peers[0].args)), "--worker-only", "--label", "w"]
+        for option, value in zip(
+            ("--data", "--listen", "--http"), ("data/w", *addresses), strict=True
+        ):
+            worker[worker.index(option) + 1] = value
+        self.peers.append(
+            subprocess.Popen(
+                worker, cwd=self.folder, env=self.environment, stderr=subprocess.DEVNULL
+            )
+        )
+        pool.run(TaskRequest("a", ["true"], needs=["w"]))
+
     def client(self) -> Client:
         return Client(self.environment["ALLOT_URL"].split(","), self.environment["ALLOT_TOKEN"])
 
@@ -330,21 +343,7 @@ class BackupFilesTest(unittest.TestCase):
         pool = self.found(store=False)
         flaky = ["sh", "-c", "seq 30000; [ $ALLOT_ATTEMPT = 2 ]"]
         addresses = free_addresses(2)
-        worker = [*map(str, cast(list[str], self.peers[0].args)), "--worker-only", "--label", "w"]
-        for option, value in zip(
-            ("--data", "--listen", "--http"), ("data/w", *addresses), strict=True
-        ):
-            worker[worker.index(option) + 1] = value
-
-        def start_worker() -> None:
-            self.peers.append(
-                subprocess.Popen(
-                    worker, cwd=self.folder, env=self.environment, stderr=subprocess.DEVNULL
-                )
-            )
-            pool.run(TaskRequest("a", ["true"], needs=["w"]))
-
-        start_worker()
+        self.start_worker(pool, addresses)
         task = pool.run(TaskRequest("a", flaky, retries=1, needs=["w"]))
         self.allot("backup", "kept.backup")
         self.allot("backup", "nightly/")
@@ -358,11 +357,22 @@ class BackupFilesTest(unittest.TestCase):
 
         for file in (self.folder / "data/w").rglob("*.[12].out"):
             file.unlink()
-        start_worker()
+        self.start_worker(pool, addresses)
         self.allot("backup", "new")
         pool.backup(self.folder / "python.backup")
         for backup in "new", "python.backup":
             self.assertIn("is whole", self.allot("restore", "--check", backup))
+
+    @unittest.expectedFailure  # vault-2: the pool forgets a worker that left, so it counts as away.
+    def test_output_that_left_with_a_drained_worker_fails_no_backup(self) -> None:
+        pool = self.found(store=False)
+        addresses = free_addresses(2)
+        self.start_worker(pool, addresses)
+        pool.run(TaskRequest("a", ["seq", "10000"], needs=["w"]))
+        self.allot("drain", addresses[0])
+        self.peers[-1].wait(120)
+
+        self.allot("backup", "new")
 
     def test_output_that_expires_during_a_backup_is_no_gap(self) -> None:
         pool = self.found(store=False)

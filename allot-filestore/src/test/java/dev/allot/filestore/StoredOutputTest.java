@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredOutputTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -185,6 +186,22 @@ class StoredOutputTest extends StoreCase {
     assertThat(stored(elsewhere)).isNull();
     era = 3;
     assertThat(stored(adopted)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "storm-6: a copy does not name its run, so it might be of one that was forgotten",
+      withExceptions = AssertionError.class)
+  void aCopyOfAnAdoptedAttemptThatThePoolRemembersOutlastsAForcedRecovery() throws IOException {
+    var random = new Random(1);
+    level = 8;
+    self = PeerId.draw(random, "disk").toString();
+    peer(WORKER).keep(print("1-1-1", LONG, true));
+    String fields = "'attempts': 2, 'peers': ['%1$s', '%1$s']";
+    Task adopted = task("1-1-1", "running", fields.formatted(PeerId.draw(random, "disk")));
+
+    era = 2;
+    assertThat(stored(adopted)).isEqualTo(LONG);
   }
 
   @Test

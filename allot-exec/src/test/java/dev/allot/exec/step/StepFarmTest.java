@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps for which there is no room yet wait for it. */
+@Isolated("one test takes the room that all jobs of its JVM share")
 class StepFarmTest extends RunnerCase {
   @Tag("sweep")
   @ParameterizedTest
@@ -56,12 +59,38 @@ class StepFarmTest extends RunnerCase {
             srun -n1 sh -c ': >begun; until [ -e go ]; do sleep 0.1; done; srun -n1 touch done' &
             until [ -e begun ]; do sleep 0.01; done
             for n in $(seq 1200); do srun -n2 true & done 2>/dev/null
+            stats=$(printf '/proc/%s/stat ' $(jobs -p))
+            while grep -qE '[(]bash[)]|[)] [RD] ' $stats; do sleep 0.1; done
             sleep 2; : >go
             for n in $(seq 50); do [ -e done ] || sleep 0.1; done
             ls done; kill -9 $(jobs -p) 2>/dev/null; exit 0
             """);
 
     TestRunner.assertEnded(exit, 0, "done\n");
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "phase-5: a running step's call comes after those of all waiting steps",
+      withExceptions = AssertionError.class)
+  void alsoOnceAnotherJobHasBorrowedAllThatThePeerLends() throws IOException {
+    var other = new CallRoom();
+    int calls = 0;
+    // So the first call that would wait throws.
+    Thread.currentThread().interrupt();
+    try {
+      while (true) {
+        other.take();
+        calls++;
+      }
+    } catch (InterruptedException _) {
+      aStepCanStartAnotherThoughOverAThousandWait();
+    } finally {
+      for (; calls > 0; calls--) {
+        other.giveBack();
+      }
+    }
   }
 
   private Runner.Exit run(String script) throws IOException {

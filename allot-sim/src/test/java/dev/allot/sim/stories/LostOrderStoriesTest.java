@@ -180,6 +180,33 @@ class LostOrderStoriesTest {
     assertAllRunInOrder();
   }
 
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "Q21: a job with so many queues on a shard is not kept in memory",
+      withExceptions = AssertionError.class)
+  void evenIfTheyHaveOverTwentyThousandBeginTimes() {
+    int count = 21_000;
+    Stage oneShard = new Stage(1, Map.of("a", lane(1)), peers(4, 8));
+    TaskRequest.Builder held = STEP.toBuilder().maxRunning(null).hold(true);
+    Lists.partition(
+            IntStream.range(0, count)
+                .mapToObj(i -> held.key("j:" + (count - i)).beginAtMs(1L + i).build())
+                .toList(),
+            1_000)
+        .forEach(oneShard::submit);
+    for (var change :
+        List.of(
+            new JobChange("a", "j", null, null, null, 1), new JobChange("a", "j", false, null))) {
+      oneShard.<List<Job>>call((api, reply) -> api.changeJob(change, null, reply));
+      oneShard.world.runForMs(5_000);
+    }
+
+    assertThat(oneShard.runs(_ -> true))
+        .map(run -> run.request().key())
+        .startsWith("j:1", "j:2", "j:3");
+  }
+
   private static List<TaskRequest> items(TaskRequest task) {
     return IntStream.rangeClosed(1, ITEMS).mapToObj(item -> task.withKey("j:" + item)).toList();
   }

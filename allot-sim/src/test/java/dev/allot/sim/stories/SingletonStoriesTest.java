@@ -14,6 +14,7 @@ import dev.allot.shard.model.JobRef;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs that share a line run one after another, in the order in which they were accepted. */
 class SingletonStoriesTest {
@@ -40,6 +41,17 @@ class SingletonStoriesTest {
     stage.world.runForMs(5_000);
 
     assertThat(turns()).hasSize(40);
+  }
+
+  /** Neither sbatch has listed the other's job, so neither waits for it by its id. */
+  @Test
+  @ExpectedToFail(value = "each lane has a line of its own", withExceptions = AssertionError.class)
+  void norDoThoseThatAreSentAtOnceToDifferentLanes() {
+    stage.submit(job(0, 1, 2_000));
+    stage.submit(1, TaskRequest.builder("b").job("j1").sleepMs(2_000L).singleton("line").build());
+    stage.world.runForMs(6_000);
+
+    assertThat(turns()).containsExactly(0, 1);
   }
 
   @Test
