@@ -11,6 +11,11 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Test |
 | --- | --- | --- |
 | Q1 | [Output is lost with a disk.](../trying-the-last-losses.md) | `test_stored_output.py` |
+| storm-6 of 0.9.0, in part | [A copy is withheld after a later setback.](earlier-attempts-output-after-a-new-life.md) | `StoredOutputTest` |
+| phase-5, in part | [Steps inside steps hang a far larger farm.](steps-inside-steps-hang-a-large-farm.md) | `StepFarmTest` |
+| vault-2, in part | [A drained worker's output is a gap in backups.](backups-went-stale-once-output-was-dropped.md) | `test_backup_files.py` |
+| Q21, in part | [A limit that comes to a job of over 20,000 queues gives no order.](limited-jobs-lose-their-order.md) | `LostOrderStoriesTest` |
+| | [Singletons of different lanes can overlap.](../lines-of-singletons.md) | `SingletonStoriesTest` |
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
 | warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
@@ -64,16 +69,12 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Id | What | Why there is no test |
 | --- | --- | --- |
 | warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
-| storm-6 of 0.9.0, in part | [A copy is withheld after a later setback.](earlier-attempts-output-after-a-new-life.md) | `StoredOutputTest` requires that, as the copy does not name its run. |
-| phase-5, in part | [Steps inside steps hang a far larger farm.](steps-inside-steps-hang-a-large-farm.md) | It takes over 100,000 processes under the shipped unit. |
-| vault-2, in part | [A drained worker's output is a gap in backups.](backups-went-stale-once-output-was-dropped.md) | It is known only by reading. |
 | vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | It needs a client of 0.9.0. |
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
-| Q21, in part | [A limit that comes to a job of over 20,000 queues gives no order.](limited-jobs-lose-their-order.md) | It is known only by reading. |
-| Q23, in part | [A cancel that a proxy holds up ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one. |
-| | [Singletons of different lanes can overlap.](../lines-of-singletons.md) | It is a race between two commands, and is known only by reading. |
+| Q23, in part | [A cancel that a proxy holds up ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
+| | [Singletons can change places after a restore.](../lines-of-singletons.md) | It is known only by reading. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |

@@ -15,4 +15,4 @@ Only the first would have left the main file stale for a week after any worker h
 
 **Tests.** `test_a_backup_takes_what_the_pool_has_lost_from_the_one_that_it_replaces`, and `test_output_is_a_gap_while_its_peer_is_away_and_not_once_that_has_dropped_it`. The first replaces a test that demanded `.incomplete`.
 
-**Cost.** A backup that could take a lost object from the last one exits with 0, so it no longer tells that the store has lost it. That was always so for a folder. The pool forgets workers that have left, so one that was drained counts as away.
+**Cost.** A backup that could take a lost object from the last one exits with 0, so it no longer tells that the store has lost it. That was always so for a folder. The pool forgets workers that have left, so one that was drained counts as away. `test_output_that_left_with_a_drained_worker_fails_no_backup` shows that, and is expected to fail.

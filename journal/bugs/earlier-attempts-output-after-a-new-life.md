@@ -8,4 +8,4 @@
 
 **Tests.** `FileDeskTest.aWorkerThatHasJoinedAgainMayCopyItsAttemptsOutputAndNoOtherMay` and `StoredOutputTest.soDoesOneThatWasMadeAfterARestoreUntilTheNext`. Both grew from tests that were expected to fail.
 
-**What is left.** A later forced recovery or refill begins another era, and an adopted attempt's copy then cannot be told from a forgotten one. It is withheld, and its peer still serves the output. A backup has it under no peer's name.
+**What is left.** A later forced recovery or refill begins another era, and an adopted attempt's copy then cannot be told from a forgotten one. It is withheld, and its peer still serves the output. A backup has it under no peer's name. `StoredOutputTest.aCopyOfAnAdoptedAttemptThatThePoolRemembersOutlastsAForcedRecovery` is expected to fail, and passes in one era. The tests beside it require a forgotten run's copy to be withheld on much the same input, so a mend must give the task something that names its runs.

@@ -17,4 +17,4 @@ A model tester of clients found the first three. The guarantees of 0.9.0 gave th
 
 **Tests.** `LostOrderStoriesTest`, and `test_open_bugs.py` for the first. They failed before. The three scripts hold on real peers.
 
-**What is left.** A large rerun whose lane is full starts what it has, or it could never be sent whole (`LostOrderStoriesTest.alsoInALaneThatHasNoRoomForItAll`, which is expected to fail). By reading, a job that gets its limit later is not kept in memory if it has over 20,000 queues on a shard, and can then lose its order.
+**What is left.** A large rerun whose lane is full starts what it has, or it could never be sent whole (`LostOrderStoriesTest.alsoInALaneThatHasNoRoomForItAll`, which is expected to fail). A job that gets its limit later is not kept in memory if it has over 20,000 queues on a shard, and can then lose its order. `evenIfTheyHaveOverTwentyThousandBeginTimes` is expected to fail: of 21,000 items, the first to run was 20,347. With 19,000 it passes.

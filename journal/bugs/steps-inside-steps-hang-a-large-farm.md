@@ -12,4 +12,4 @@ A second socket for nested calls was weighed. A restart would have had to make i
 
 **Test.** `StepFarmTest.aStepCanStartAnotherThoughOverAThousandWait`, which was expected to fail.
 
-**What is left.** The hang returns once the jobs of one peer have borrowed all of that.
+**What is left.** The hang returns once the jobs of one peer have borrowed all of that. `StepFarmTest.alsoOnceAnotherJobHasBorrowedAllThatThePeerLends` takes that room first, runs the same farm, and is expected to fail.
