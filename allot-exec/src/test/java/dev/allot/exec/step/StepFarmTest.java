@@ -53,20 +53,7 @@ class StepFarmTest extends RunnerCase {
   @Test
   @Tag("sweep")
   void aStepCanStartAnotherThoughOverAThousandWait() throws IOException {
-    Runner.Exit exit =
-        run(
-            """
-            srun -n1 sh -c ': >begun; until [ -e go ]; do sleep 0.1; done; srun -n1 touch done' &
-            until [ -e begun ]; do sleep 0.01; done
-            for n in $(seq 1200); do srun -n2 true & done 2>/dev/null
-            stats=$(printf '/proc/%s/stat ' $(jobs -p))
-            while grep -qE '[(]bash[)]|[)] [RD] ' $stats; do sleep 0.1; done
-            sleep 2; : >go
-            for n in $(seq 50); do [ -e done ] || sleep 0.1; done
-            ls done; kill -9 $(jobs -p) 2>/dev/null; exit 0
-            """);
-
-    TestRunner.assertEnded(exit, 0, "done\n");
+    assertANestedStepPassesAFarm();
   }
 
   @Test
@@ -85,12 +72,29 @@ class StepFarmTest extends RunnerCase {
         calls++;
       }
     } catch (InterruptedException _) {
-      aStepCanStartAnotherThoughOverAThousandWait();
+      assertANestedStepPassesAFarm();
     } finally {
       for (; calls > 0; calls--) {
         other.giveBack();
       }
     }
+  }
+
+  private void assertANestedStepPassesAFarm() throws IOException {
+    Runner.Exit exit =
+        run(
+            """
+            srun -n1 sh -c ': >begun; until [ -e go ]; do sleep 0.1; done; srun -n1 touch done' &
+            until [ -e begun ]; do sleep 0.01; done
+            for n in $(seq 1200); do srun -n2 true & done 2>/dev/null
+            stats=$(printf '/proc/%s/stat ' $(jobs -p))
+            while grep -qE '[(]bash[)]|[)] [RD] ' $stats; do sleep 0.1; done
+            sleep 2; : >go
+            for n in $(seq 50); do [ -e done ] || sleep 0.1; done
+            ls done; kill -9 $(jobs -p) 2>/dev/null; exit 0
+            """);
+
+    TestRunner.assertEnded(exit, 0, "done\n");
   }
 
   private Runner.Exit run(String script) throws IOException {
