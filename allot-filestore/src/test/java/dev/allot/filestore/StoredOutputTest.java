@@ -197,8 +197,9 @@ class StoredOutputTest extends StoreCase {
     level = 8;
     self = PeerId.draw(random, "disk").toString();
     peer(WORKER).keep(print("1-1-1", LONG, true));
-    String fields = "'attempts': 2, 'peers': ['%1$s', '%1$s']";
-    Task adopted = task("1-1-1", "running", fields.formatted(PeerId.draw(random, "disk")));
+    PeerId heir = PeerId.draw(random, "disk");
+    Task adopted =
+        task("1-1-1", "running", "'attempts': 2, 'peers': ['%1$s', '%1$s']".formatted(heir));
 
     era = 2;
     assertThat(stored(adopted)).isEqualTo(LONG);
