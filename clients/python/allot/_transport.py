@@ -75,25 +75,15 @@ class Transport:
         """
         give_up_at = time.monotonic() + self.patience_s
         while True:
-            query = self._query_for(revision_at)
+            revision = self.call("GET", revision_at, harmless_if_late=True)["revision"]
             read_at = time.monotonic()
             try:
-                return self.call("POST", target + query, body, hold_s)
+                return self.call("POST", f"{target}?revision={revision}", body, hold_s)
             except AllotError as error:
                 too_late = time.monotonic() > min(give_up_at, read_at + _SAME_TIME_S)
                 if error.code != "overtaken" or too_late:
                     raise
             time.sleep(_FIRST_PAUSE_S)
-
-    def _query_for(self, revision_at: str) -> str:
-        """Empty for a peer of the release before, which serves calls until the pool is rolled."""
-        try:
-            return f"?revision={self.call('GET', revision_at, harmless_if_late=True)['revision']}"
-        except AllotError as error:
-            no_route = error.code == "not_found" and not error.message.startswith("id:")
-            if no_route or "unknown query parameter" in error.message:
-                return ""
-            raise
 
     def change(self, method: str, target: str, body: Json | None = None) -> Json:
         """Changes lanes, tokens or cordons.

@@ -135,21 +135,8 @@ final class Failover {
 
   /** As {@link #sendAsRead}, for something that has a revision of its own. */
   PeerReply sendAtRevision(Call call, Call readRevision) {
-    return sendAsRead(() -> call.with("revision", revisionAt(readRevision)));
-  }
-
-  /** Null from a peer of the release before, which serves calls until the pool has been rolled. */
-  private @Nullable String revisionAt(Call read) {
-    try {
-      return send(read).body().path("revision").asText();
-    } catch (ApiException e) {
-      String message = e.error().message();
-      if (message.contains("unknown query parameter")
-          || (e.error().code() == ApiError.Code.NOT_FOUND && !message.startsWith("id:"))) {
-        return null;
-      }
-      throw e;
-    }
+    return sendAsRead(
+        () -> call.with("revision", send(readRevision).body().path("revision").asText()));
   }
 
   private static ApiException inDoubt(ApiException last) {

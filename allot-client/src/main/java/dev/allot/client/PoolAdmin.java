@@ -1,7 +1,6 @@
 package dev.allot.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.allot.api.ApiException;
 import dev.allot.api.Lanes;
 import dev.allot.api.NewAdminToken;
 import dev.allot.api.Pause;
@@ -174,17 +173,7 @@ public final class PoolAdmin {
                   ? new Recovery(shard, false, null, null)
                   : new Recovery(shard, true, seen.peer(), seen.epoch()));
         };
-    PeerReply reply;
-    try {
-      reply = failover.sendAsRead(call);
-    } catch (ApiException e) {
-      // A peer of the release before, which serves calls until the pool has been rolled.
-      if (!e.error().message().contains("unknown field")) {
-        throw e;
-      }
-      reply = failover.send(Call.post("/v1/recover", new Recovery(shard, confirm, null, null)));
-    }
-    return reply.body().path("message").asText();
+    return failover.sendAsRead(call).body().path("message").asText();
   }
 
   /** How the pool has gone back in time, if it waits for {@link #resume}. */

@@ -61,38 +61,6 @@ class ChangeTest {
   }
 
   @Test
-  void aPeerThatHasNoRevisionsStillTakesACancel() throws IOException {
-    AllotClient client = clientOfPoolThatAnswers(200);
-    server.removeContext("/v1/jobs/revision");
-    server.createContext(
-        "/v1/jobs/revision",
-        exchange ->
-            answer(exchange, 404, "{'error': {'code': 'not_found', 'message': 'no such call'}}"));
-
-    assertThat(client.cancelJob("a", "j")).isEmpty();
-    assertThat(tries).singleElement().isNull();
-  }
-
-  @Test
-  void aPeerOfTheReleaseBeforeStillTakesARecovery() throws IOException {
-    PoolAdmin admin = adminOfPoolThatAnswers();
-    server.createContext(
-        "/v1/status", exchange -> answer(exchange, 200, "{'peer': 'p', 'epoch': 1}"));
-    server.createContext(
-        "/v1/recover",
-        exchange -> {
-          if (PeerReply.JSON.readTree(exchange.getRequestBody()).has("peer")) {
-            answer(
-                exchange, 400, "{'error': {'code': 'invalid', 'message': 'peer: unknown field'}}");
-          } else {
-            answer(exchange, 200, "{'message': 'forced'}");
-          }
-        });
-
-    assertThat(admin.recover(3, true)).isEqualTo("forced");
-  }
-
-  @Test
   void aRefusalAfterATryInDoubtDoesNotDenyTheChange() throws IOException {
     PoolAdmin admin = adminOfPoolThatAnswers(503, 404, 404);
 
