@@ -34,6 +34,8 @@ The next table has the last five together, on one commit with and without them, 
 
 No task ran again for the power cut in either. **The return's p99 did not improve on these four cores,** which the workers and their refilling fill by themselves. The count of 924 includes the surviving workers' links to the three returning peers.
 
+[With 4,000 real workers](where-the-time-goes.md), and with other changes beside these, the first 5 s of a return had a p99 of 1,065 ms, and the next 5 s of 272. So the target of 250 ms is still missed. The first 5 s of the cut had 396 ms.
+
 ## At the edge of removal
 
 A zone is removed about 15 s into a cut, and its young tasks then run again. These cuts ended just before that, with 300 workers and 400 young tasks. The two builds ran in turn.

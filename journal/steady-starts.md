@@ -76,6 +76,26 @@ No run had a violation. So it is no slower, but its 4% lie within the noise, and
 
 **A design that lost.** "Encode into a buffer that is used again" was in that last profile. Encoding took 8.6% of the protocol threads with it, and 8.3 and 10.3% without. It also needs an atomic field in code that is kept free of threads, so it is removed.
 
+## The main job
+
+`./allot bench workloads/main-job.json --json` ran uncut on 32 cores. The three builds ran in turn, three times each, with no warm-up. No run had a violation, a lost or refused task, a second result, a double charge, a repeated start or a removed peer.
+
+| | ad39fcbbe (0.9.0) | 5a4bc7f | bc4f91555 |
+| --- | --- | --- | --- |
+| Seconds that the cores waited for the host | 285, 1, 6 | 125, 5, 2 | 45, 11, 6 |
+| Median start wait, ms | 6.3, 4.7, 4.7 | 5.3, 5.0, 5.1 | 4.9, 5.2, 4.9 |
+| Its p99 | 25.8, 10.4, 9.8 | 15.4, 10.9, 12.2 | 9.9, 10.6, 10.2 |
+| The longest | 48, 46, 15 | | 21, 19, 16 |
+| Slots busy, % | 99.92, 99.95, 99.95 | 98.79 in each | 99.94 in each |
+| The worst share error, % | 1.1, 1.3, 0.8 | 10.5, 3.5, 1.4 | 0.4, 1.0, 0.4 |
+| Among lanes due 20 slots | 0.6, 0.8, 0.6 | 0.4, 0.4, 0.3 | 0.4, 1.0, 0.4 |
+| CPU for a task, ms | 16.6, 14.4, 14.3 | 13.5, 13.1, 13.5 | 14.8, 15.6, 15.0 |
+| The median peer's memory, MB | 263, 263, 264 | 175, 173, 175 | 267, 264, 268 |
+
+The first round was disturbed by the host. **In the two quiet rounds, the median wait is 0.2 and 0.5 ms longer than 0.9.0's, and a task takes 5 and 8% more CPU.** The p99 is within 0.4 ms. We did not trace that. This pool has 32 stable peers and no worker-only ones, so most of the changes for fleets do not reach it.
+
+Beside the first working commit, the median is level, the p99 is a little shorter, and a further 1% of the slots are busy. That takes 10 to 19% more CPU and half as much memory again.
+
 ## What stands in the way
 
 - **A start into a job takes ten hops and two syncs.** With hops of 1.15 ms and a launch of 2.7, that is over 15 ms before any peer has computed. The opening must be durable before the task is stored, or a home that fails could seal a job whose task then runs. To overlap the two commits, a shard must store a task as tentative, and a new owner must ask the home about it. That is not built. Nor is a smaller step: an opening still waits if its shard has two batches uncommitted, where an urgent claim may be the fourth.
