@@ -231,10 +231,23 @@ In the surge, half of the machines had started 256 commands after 7.9 s, 90% aft
 
 The rule for a surge changed once more after that run (ee212ca25), and one draw of the teams' arrivals says little. Do the shares hold again, on the last code? The cluster of the seventh question is enough, as hollow workers showed 0.9.0's fault too.
 
+**They do.** One run of 270e2941c cost 20 core-hours, and had no fault and no profiler. Each of 542,172 tasks got one right result. The worst team was 0.5% off over the ten minutes from the surge, and under 0.05% from the steady phase on. With tasks credited as they end it was 7.7 and 8.2%. As the slot-time was exact in that second span, this error comes from which of a small team's long tasks happen to end in it.
+
+| Median; worst lane's p99, ms | 0.9.0, in the seventh question | Now | Target p99 |
+| --- | --- | --- | --- |
+| Surge | 114; 776 | 24; 210 | 500 |
+| Steady | 33; about 140 | 13.9; 40 | 60 |
+| The next 285 s | | 14.2; 66 | 60 |
+| Steady: a bare round trip, median; p99 | 2.4; 16 | 2.0; 6.2 | |
+
+These hosts were quieter, and a hollow launch takes a fixed 2 ms. The idle pool's first 5 s had a p99 of 1,835 ms, in delivery and launches, and its next 10 s under 40. Every hollow run had such a start. We guess at hollow workers' cold code, as 167 share a process, and real workers had 195.
+
+The 500 random workloads of the guard for shares (seeds 960001 to 960500) ran on the same scheduler. 29 fail, against 30 on 0.9.0. In 22 a lane is over 5% off, and in five a backlog gets under half its due.
+
 ## What stands in the way now
 
 - **A zone's return misses its target fourfold, for four seconds.** The p99 of those seconds was 339, 1,249, 799 and 664 ms, and nine tenths of that was commits. Handshakes took only 6% of a core, so they are no longer the cause. Three stable peers and 1,312 workers were admitted within four seconds, by 19 views, while shards were copied and 10,000 slots refilled. We did not separate these. The next step is to time a commit's own stages then.
 - **A start into a job pays for two commits in a row.** That is 5 ms of its median here, and 15 at 10,000 workers. [Overlapping them](steady-starts.md#what-stands-in-the-way) needs tentative tasks.
-- **The steady tail is mostly the hosts'.** A bare round trip had a p99 of 13 to 25 ms, and a start needs three or five. These machines cannot show a p99 much under 60.
+- **The steady tail is mostly the hosts'.** A bare round trip had a p99 of 13 to 25 ms, and a start needs three or five. With a bare p99 of 6 ms, and hollow workers, the worst lane had 40.
 - **At 10,000 workers the protocol thread is 62% busy, and waits for a core a third as long.** The kernel takes another 1.2 cores for 68,000 segments a second. No function stands out in the profile, so fewer packets must come first.
 - **A surge at that size runs on cold code.** The optimising compiler takes two thirds of a core, turns grow long, and [sound peers are passed over](starts-in-a-surge.md).
