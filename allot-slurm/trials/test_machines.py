@@ -163,7 +163,7 @@ class Machines(SlurmTestCase):
     def test_sstat_sees_the_memory_of_each_machine(self) -> None:
         (self.work / "rank").write_text("""if True:
             import os, time
-            held = b"x" * (200 << 20) * int(os.environ["SLURM_NODEID"])
+            held = b"x" * ((200 << 20) * int(os.environ["SLURM_NODEID"]))
             open("ready" + os.environ["SLURM_NODEID"], "w")
             time.sleep(60)""")
         job = self.ok("sbatch --parsable -N2 --mem=400M --wrap 'srun python3 rank'").strip()
