@@ -232,3 +232,20 @@ test("a rerun's tasks keep their items, and signing out forgets the view", async
   await page.getByRole("button", { name: "Sign out" }).click();
   assert.equal(new URL(page.url()).hash, "");
 });
+
+test("the filter finds a job behind thousands of newer ones", async (t) => {
+  await pool.submit({ lane: "held", sleep_ms: 1, job: "needle" });
+  for (const batch of ["a", "b", "c", "d", "e"]) {
+    const job = (/** @type {number} */ item) => `hay-${batch}${item}`;
+    await pool.submit(
+      ...Array.from({ length: 500 }, (_, item) => ({ lane: "held", sleep_ms: 1, job: job(item) })),
+    );
+  }
+  const page = await visit(t);
+  await find(page, "eedl");
+  await follow(page, "List the jobs that have it in their names");
+  await see(page, "needle");
+
+  await page.getByLabel("Filter jobs").fill("no such job");
+  await see(page, "No job matches.");
+});

@@ -27,6 +27,7 @@ import {
 const FIRST_ROWS = 25;
 const NEWEST = 100;
 const LARGEST_PAGE = 1000;
+const SEARCH_AGAIN_MS_PER_PAGE = 4000;
 const STATES = /** @type {const} */ ([
   "succeeded",
   "failed",
@@ -173,15 +174,56 @@ async function newest(scope, most) {
 }
 
 /**
+ * @typedef {object} Search
+ * @property {Job[]} jobs
+ * @property {Job[]} found those that this pass has come to
+ * @property {string} [after] where this pass goes on
+ * @property {number} pages
+ * @property {boolean} [more] once a pass has ended, whether it left older jobs unread
+ */
+
+/**
+ * Reads all jobs for those that match, a page at a call, so that it ends when the filter changes.
+ *
+ * @param {Sources} sources
+ * @param {{lane?: string, job?: string}} scope
+ * @param {(job: Job) => boolean} matches
+ * @param {number} most
+ * @returns {Source<Search>}
+ */
+function searchJobs(sources, scope, matches, most) {
+  return sources.read(`jobs?${query({ ...scope, filter: setting("filter") })}&${most}`, {
+    everyMs: ({ after, pages }) => (after ? 0 : SEARCH_AGAIN_MS_PER_PAGE * pages),
+    load: async (last) => {
+      const pass = last?.after ? last : { found: [], pages: 0, after: undefined };
+      /** @type {{jobs: Job[], next?: string}} */
+      const page = await get(`jobs?${query({ ...scope, after: pass.after })}`);
+      const [found, pages] = [[...pass.found, ...page.jobs.filter(matches)], pass.pages + 1];
+      if (page.next === undefined || found.length >= most) {
+        return { jobs: found, found, pages, more: page.next !== undefined };
+      }
+      const jobs = last?.more === undefined ? found : last.jobs;
+      return { jobs, found, pages, after: page.next, more: last?.more };
+    },
+  });
+}
+
+/**
  * @param {Sources} sources
  * @param {{lane?: string, job?: string}} scope
  */
 export function jobList(sources, scope) {
-  const most = rowLimit("jobs-read", setting("filter") ? LARGEST_PAGE : NEWEST);
-  const source = readJobs(sources, scope, Math.max(most, rowLimit("job", FIRST_ROWS)));
-  const matches = matcher("filter");
+  const most = Math.max(rowLimit("jobs-read", NEWEST), rowLimit("job", FIRST_ROWS));
+  const source = readJobs(sources, scope, most);
+  const hasText = matcher("filter");
+  const matches = (/** @type {Job} */ { job, lane }) => hasText(job) || hasText(lane);
+  const search =
+    setting("filter") && source.value?.more ? searchJobs(sources, scope, matches, most) : null;
+  const searching = search && search.value?.more === undefined;
+  const ids = new Set(source.value?.jobs.map(({ id }) => id));
   const jobs = source.value?.jobs
-    .filter(({ job, lane }) => matches(job) || matches(lane))
+    .filter(matches)
+    .concat(search?.value?.jobs.filter(({ id }) => !ids.has(id)) ?? [])
     .sort(
       (one, other) =>
         Math.sign(other.running) - Math.sign(one.running) ||
@@ -195,13 +237,18 @@ export function jobList(sources, scope) {
       ? table("job", columns(source.readAtMs), jobs, {
           key: ({ lane, job }) => `${lane} ${job}`,
           first: FIRST_ROWS,
-          none: source.value?.jobs.length ? "No job matches." : "There are no jobs.",
+          none: source.value?.jobs.length
+            ? `No job matches${searching ? " so far" : ""}.`
+            : "There are no jobs.",
         })
       : absence(source),
-    source.value?.more &&
+    searching && note("Older jobs are still being searched."),
+    (search ? search.value?.more : source.value?.more) &&
       note(
         showMore("jobs-read", most),
-        "Only the newest jobs and the newest unfinished ones are read. Find takes any job's name or id.",
+        search
+          ? "Only the newest jobs that match are listed."
+          : "Only the newest jobs and the newest unfinished ones are read. Find takes any job's name or id.",
       ),
   );
 }
