@@ -48,9 +48,9 @@ final class LaunchHealth {
     return context.loop().nowMs() < setAsideUntilMs;
   }
 
-  /** Whether launches have failed more than once, and no command has yet run to its end. */
+  /** Whether launches or commands keep failing, and none has yet shown this process to be sound. */
   boolean startsNothing() {
-    return !anyCommandRan && setAsideForMs > FIRST_SET_ASIDE_MS;
+    return (!anyCommandRan && setAsideForMs > FIRST_SET_ASIDE_MS) || sickness.neverWorked();
   }
 
   /** Null if there is nothing that an operator should know. */

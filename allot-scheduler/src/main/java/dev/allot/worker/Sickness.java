@@ -215,6 +215,11 @@ final class Sickness {
     return TeamNames.of(task.spec(), router.view().poolConfig());
   }
 
+  /** Whether no command has worked in this process, while many failed that work elsewhere. */
+  boolean neverWorked() {
+    return !everWorked && confirmed && failures >= FAILURES;
+  }
+
   @Nullable String trouble() {
     return trials != null && trials.forMs() >= NAMED_AFTER_MS && confirmed ? TROUBLE : null;
   }

@@ -107,7 +107,7 @@ public record StopList(View view, long wallMs) {
     List<Member> failing = view.members().stream().filter(this::keepsFailing).toList();
     if (!failing.isEmpty()) {
       reasons.add(
-          "%s came back from a stop, and failed again and again, or starts no command. That holds up other restarts. Read each one's log and mend it, or go on by `allot stops cancel HOST`."
+          "%s came back from a stop, and failed again and again, or starts no command that works. That holds up other restarts. Read each one's log and mend it, or go on by `allot stops cancel HOST`."
               .formatted(names(failing)));
     }
     List<Member> busy = longAt(Stage.FINISHING, LONG_TASKS_MS);

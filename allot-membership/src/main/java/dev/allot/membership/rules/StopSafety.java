@@ -129,7 +129,7 @@ public final class StopSafety {
       return "is leaving";
     }
     if (peer.plannedStop().failing()) {
-      return "failed after its restart, and starts no command or has yet to stay up for a minute";
+      return "failed after its restart, and starts no command that works, or has yet to stay up for a minute";
     }
     if (peer.state() == State.UP && peer.probation() == Member.Probation.ANSWERING) {
       return "has yet to answer promptly for 30 s";

@@ -38,11 +38,39 @@ class BadBuildStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N48: such a command looks like one that fails by itself")
   void norDoesOneWhoseCommandsStartAndThenFail() {
     stage.submit(2_000, TaskRequest.builder("a").command(List.of("sleep", "2")).build());
 
     roll(host -> host.machine().commands().setFailing(true));
+
+    assertThat(reached).hasSizeLessThan(workers.size());
+  }
+
+  @Test
+  void aTeamWhoseCommandsFailAnywhereHoldsUpNoRoll() {
+    stage.submit(2_000, TaskRequest.builder("a").command(List.of("false")).build());
+
+    roll(_ -> stage.submit(200, TaskRequest.builder("a").command(List.of("false")).build()));
+
+    assertThat(reached).hasSameElementsAs(workers);
+  }
+
+  @Test
+  void norDoesOneOfWhichMostFail() {
+    for (int i = 0; i < 100; i++) {
+      stage.submit(20, TaskRequest.builder("a").command(List.of("false")).build());
+      stage.submit(1, TaskRequest.builder("a").command(List.of("sleep", "20")).build());
+    }
+
+    roll(_ -> {});
+
+    assertThat(reached).hasSameElementsAs(workers);
+  }
+
+  @Test
+  @ExpectedToFail("any trial has an end")
+  void aBuildThatDiesAfterAMinuteDoesNotReachEveryPeer() {
+    roll(host -> stage.world.afterMs(70_000, host.machine()::crash));
 
     assertThat(reached).hasSizeLessThan(workers.size());
   }
