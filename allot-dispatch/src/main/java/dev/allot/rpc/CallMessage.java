@@ -1,5 +1,6 @@
 package dev.allot.rpc;
 
+import dev.allot.env.Notifier;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
@@ -70,6 +71,10 @@ public sealed interface CallMessage extends Message {
 
   /** Asks a stable peer for its view, unless that is no later than this epoch. */
   record ReadView(long id, long knownEpoch) implements CallMessage {}
+
+  /** Asks a stable peer to pass a notice to its program. */
+  @Since(8)
+  record SendNotice(long id, Notifier.JobNotice notice) implements CallMessage {}
 
   /** Answers the message with this id. */
   record Answer(long id, Response response) implements CallMessage {}

@@ -216,6 +216,10 @@ public sealed interface Response {
   @Since(7)
   record UseRead(Task.@Nullable Use use) implements Response {}
 
+  /** Whether the program has taken it. A peer that has none answers {@link NotServed}. */
+  @Since(8)
+  record NoticeSent(boolean taken) implements Response {}
+
   /** Null if the worker has no such output. */
   record Printed(Runner.@Nullable Output output) implements Response {}
 }

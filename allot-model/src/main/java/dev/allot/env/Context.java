@@ -33,6 +33,10 @@ public record Context(
         self, other, network, store, stateFile, random, trace, pool, sealer, notifier);
   }
 
+  public Context notifyingBy(Notifier other) {
+    return new Context(self, loop, network, store, stateFile, random, trace, pool, sealer, other);
+  }
+
   /** Sends over a direct link. */
   public void send(Address address, PeerId to, Message message) {
     network.send(address, new Envelope(self, to, message, pool.getAsLong()));

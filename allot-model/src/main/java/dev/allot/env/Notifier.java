@@ -11,6 +11,11 @@ public interface Notifier {
   /** Calls back on the loop, exactly once, with whether the program has taken the notice. */
   void send(JobNotice notice, Consumer<Boolean> onSent);
 
+  /** False if it can only ask other peers, which may have none either. */
+  default boolean hasProgram() {
+    return true;
+  }
+
   /**
    * That a job has started or ended.
    *

@@ -2,6 +2,10 @@ package dev.allot.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.allot.rpc.RpcClient;
+import dev.allot.rpc.NoticeRelay;
+import dev.allot.env.Notifier;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.AuditAction;
@@ -84,11 +88,16 @@ final class Duties {
             membership::inTouchForMs,
             config,
             accounts);
-    dispatcher = new Dispatcher(context, router, membership::propose);
+    Notifier notifier = requireNonNullElse(context.notifier(), new NoticeRelay(router, this::rpc));
+    dispatcher = new Dispatcher(context.notifyingBy(notifier), router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
     restores = new RestoreServer(router, this::serve);
     prices = new PriceQuestions(context.loop(), worker::receive);
+  }
+
+  private RpcClient rpc() {
+    return keeper.rpc;
   }
 
   void open(int shard, ShardLog log) {
@@ -208,6 +217,15 @@ final class Duties {
       case CallMessage.Drain call -> {
         answerForRun(from, call.id(), null);
         onDrainAsked.accept(call.withinMs());
+      }
+      case CallMessage.SendNotice call -> {
+        Consumer<Response> reply =
+            response -> router.send(from, new CallMessage.Answer(call.id(), response));
+        if (context.notifier() == null) {
+          reply.accept(new Response.NotServed("it has no --notify-program"));
+        } else {
+          context.notifier().send(call.notice(), taken -> reply.accept(new Response.NoticeSent(taken)));
+        }
       }
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
       case CallMessage.ReadRevision read -> answer(() -> rpcServer.receive(from, read));

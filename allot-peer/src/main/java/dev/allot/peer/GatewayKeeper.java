@@ -37,7 +37,7 @@ final class GatewayKeeper {
   private final AuditStamps stamps;
 
   // These outlast a gateway, as calls' ids must keep growing and shards keep their errands.
-  private final RpcClient rpc;
+  final RpcClient rpc;
   private final JobErrands errands;
   final CallNotes notes;
 

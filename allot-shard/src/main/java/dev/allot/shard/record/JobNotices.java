@@ -65,7 +65,7 @@ public final class JobNotices {
   }
 
   boolean canSend() {
-    return notifier != null;
+    return notifier != null && notifier.hasProgram();
   }
 
   /** With no failure, a task has started. The caller saves the record. */
@@ -198,7 +198,7 @@ public final class JobNotices {
     sending.remove(lane);
     batch.delete(keyOf(lane, pending));
     int tries = pending.tries() + 1;
-    if (!taken && tries < MOST_TRIES) {
+    if (!taken && (tries < MOST_TRIES || !canSend())) {
       long pauseMs = Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << Math.min(pending.tries(), 20));
       store(lane, new Pending(pending.notice(), pending.number(), loop.wallMs() + pauseMs, tries));
     }

@@ -151,7 +151,6 @@ class JobNoticeStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("only the owner of a job's home sends its notices")
   void aPeerThatHasTheProgramSendsTheNoticesOfAnOwnerThatLacksIt() {
     Stage mixed =
         new Stage(
