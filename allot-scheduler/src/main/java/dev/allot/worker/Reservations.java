@@ -17,6 +17,9 @@ final class Reservations {
   /** After this long, the shard is out of reach, and the slot is better used by another. */
   private static final long KEEP_MS = 2_000;
 
+  /** A gang's first member starts last, and would cost an attempt by giving up on a slow mate. */
+  private static final long KEEP_FOR_MATES_MS = 15_000;
+
   private final Loop loop;
   private final ShardLinks links;
   private final int slots;
@@ -53,8 +56,10 @@ final class Reservations {
   }
 
   void giveBackOverdue() {
-    long oldest = loop.nowMs() - KEEP_MS;
-    giveBack(execution -> execution.arrivedAtMs <= oldest);
+    giveBack(
+        each ->
+            loop.nowMs() - each.arrivedAtMs
+                >= (each.inGang() && !each.assignment.idles() ? KEEP_FOR_MATES_MS : KEEP_MS));
   }
 
   void giveBack(Predicate<Execution> which) {

@@ -136,7 +136,6 @@ class GangStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("the first member gives up after 2 s, and that is listed as a lost attempt")
   void aMemberThatIsSlowToStartCostsNoAttempt() {
     long untilMs = stage.world.nowMs() + 4_000;
     stage
