@@ -16,6 +16,11 @@ public record Credential(String token, long serial, String lane, long disk) {
   /** What a worker signs for itself with the pool key. It bounds nothing, and is in no view. */
   public static final Credential OF_POOL_KEY = new Credential("", 0, "", 0);
 
+  /** The part of its disk that each of its worker's ids tells. */
+  public long place() {
+    return disk & PeerId.PLACE_MASK;
+  }
+
   public boolean selfMade() {
     return equals(OF_POOL_KEY);
   }

@@ -13,7 +13,7 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
   /** Addresses whichever incarnation listens at an address. */
   public static final PeerId ANY = new PeerId(0);
 
-  private static final long PLACE_MASK = (1L << 23) - 1;
+  static final long PLACE_MASK = (1L << 23) - 1;
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public PeerId {}
@@ -36,7 +36,7 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
 
   /** True of each id that was drawn for that credential, and of one other in eight million. */
   public boolean mayBeOf(Credential credential) {
-    return joinedByToken() && place() == (credential.disk() & PLACE_MASK);
+    return joinedByToken() && place() == credential.place();
   }
 
   public boolean joinedByToken() {
@@ -51,7 +51,8 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
     return place() == other.place();
   }
 
-  private long place() {
+  /** For a worker that joined by token, {@link Credential#place}. */
+  public long place() {
     return (bits ^ scramble(bits & ~PLACE_MASK)) & PLACE_MASK;
   }
 

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  *
  * @param authority the public key, in Base64
  * @param sealedKey its private key, sealed as a task's secrets are
- * @param revoked the disks of the workers that were revoked one by one
+ * @param revoked the disks of the workers that were revoked one by one. From level 8, a {@link
+ *     Credential#place} stands for the disk of one that the view had forgotten.
  */
 @Since(7)
 public record JoinTerms(

@@ -39,6 +39,10 @@ public final class JoinTokens {
   /** Null if the worker or its token has been revoked. A token's expiry ends no credential. */
   public @Nullable JoinTerms termsOf(Credential credential) {
     PoolConfig.TeamToken token = bySerial.get(credential.serial());
-    return token == null || revoked.contains(credential.disk()) ? null : token.join();
+    return token == null
+            || revoked.contains(credential.disk())
+            || revoked.contains(credential.place())
+        ? null
+        : token.join();
   }
 }

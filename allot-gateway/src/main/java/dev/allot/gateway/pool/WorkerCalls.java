@@ -1,12 +1,11 @@
 package dev.allot.gateway.pool;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.AuditAction;
 import dev.allot.api.Reply;
 import dev.allot.env.Credential;
+import dev.allot.env.PeerId;
 import dev.allot.gateway.call.CallNotes;
 import dev.allot.gateway.call.WholeViews;
 import dev.allot.gateway.lane.ConfigEditor;
@@ -20,9 +19,13 @@ import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
 import dev.allot.view.View;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drains workers, which serve no API of their own, and revokes those that joined by token. */
@@ -30,8 +33,9 @@ public record WorkerCalls(
     WholeViews whole, PeerCalls peers, ConfigEditor editor, RpcClient rpc, CallNotes notes) {
   private static final long TIMEOUT_MS = 2_000;
   private static final int MOST_REVOKED = 10_000;
+  private static final Pattern TOKEN_WORKER_ID = Pattern.compile("[89a-f][0-9a-f]{15}");
 
-  /** Answers with the workers' join tokens. One that has lately gone can be revoked too. */
+  /** Answers with the workers' join tokens. One that has long gone is known only by an id. */
   public void revoke(String name, Precondition condition, Reply<List<String>> reply) {
     Set<String> tokens = new TreeSet<>();
     editor.change(
@@ -40,10 +44,7 @@ public record WorkerCalls(
                 whole.then(
                     revision,
                     view -> {
-                      List<Credential> named =
-                          named(view, name).stream()
-                              .map(worker -> requireNonNull(worker.credential()))
-                              .toList();
+                      List<Credential> named = named(view, name);
                       named.forEach(credential -> tokens.add(credential.token()));
                       revision.ok(
                           Revision.ofTokens(
@@ -98,10 +99,26 @@ public record WorkerCalls(
         });
   }
 
-  private List<Member> named(View view, String name) {
-    List<Member> workers =
+  private List<Credential> named(View view, String name) {
+    PeerId id =
+        TOKEN_WORKER_ID.matcher(name).matches()
+            ? new PeerId(HexFormat.fromHexDigitsToLong(name))
+            : null;
+    if (id != null
+        && view.level() >= 8
+        && Stream.concat(view.members().stream(), view.formerWorkers().stream())
+            .noneMatch(each -> each.id().equals(id))) {
+      // The view has forgotten it, so it may be of any token.
+      return view.poolConfig().joinTokens().stream()
+          .map(
+              token ->
+                  new Credential(token.name(), JoinTerms.serialOf(token.hash()), "", id.place()))
+          .toList();
+    }
+    List<Credential> workers =
         peers.findWithFormerWorkers(view, name).stream()
-            .filter(peer -> peer.credential() != null)
+            .map(Member::credential)
+            .filter(Objects::nonNull)
             .toList();
     if (workers.isEmpty()) {
       throw ApiException.invalid(

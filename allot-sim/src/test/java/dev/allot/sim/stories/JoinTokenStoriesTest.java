@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.allot.api.ApiError;
-import dev.allot.api.ApiException;
 import dev.allot.api.Explanation;
 import dev.allot.api.LedgerReport;
 import dev.allot.api.Peers;
@@ -311,10 +310,12 @@ class JoinTokenStoriesTest {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail(
-      value = "Q27: the view remembers only the latest workers that have died",
-      withExceptions = ApiException.class)
-  void soCanOneThatDiedBeforeHundredsOfOthers() {
+  void soCanOneThatDiedBeforeHundredsOfOthersByAnIdThatItHad() {
+    String task =
+        stage
+            .submit(1, sleep("rented", 100).toBuilder().hosts(List.of(thief.name())).build())
+            .getFirst();
+    stage.world.runForMs(5_000);
     thief.setServiceManager(() -> {});
     thief.machine().crash();
     stage.world.runForMs(30_000);
@@ -327,8 +328,16 @@ class JoinTokenStoriesTest {
     stage.world.runForMs(10_000);
     others.forEach(host -> host.machine().crash());
     stage.pool.await(() -> stage.view().members().size() == 6, 300_000);
+    Stage.assertFails(() -> revokeThief(false), ApiError.Code.NOT_FOUND);
 
-    revokeThief(false);
+    String id = requireNonNull(stage.task(task).peerOf(1));
+    stage.<List<String>>call((api, reply) -> api.revokeWorker(id, reply));
+    stage.pool.start(thief);
+    stage.pool.start(others.getFirst());
+    stage.world.runForMs(10_000);
+
+    assertThat(thief.ready()).isFalse();
+    assertThat(List.of(honest, others.getFirst())).allMatch(SimulatedHost::ready);
   }
 
   @Test
