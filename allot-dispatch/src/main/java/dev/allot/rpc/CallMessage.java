@@ -1,12 +1,12 @@
 package dev.allot.rpc;
 
-import dev.allot.env.Notifier;
 import dev.allot.api.ExecRequest;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Sender;
 import dev.allot.api.Since;
 import dev.allot.api.TaskSignal;
 import dev.allot.env.Message;
+import dev.allot.env.Notifier;
 import dev.allot.env.TaskName;
 import dev.allot.shard.result.FeedPosition;
 import dev.allot.shard.result.FeedQuery;

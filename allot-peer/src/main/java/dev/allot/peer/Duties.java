@@ -1,11 +1,8 @@
 package dev.allot.peer;
 
 import static java.util.Objects.requireNonNull;
-
 import static java.util.Objects.requireNonNullElse;
-import dev.allot.rpc.RpcClient;
-import dev.allot.rpc.NoticeRelay;
-import dev.allot.env.Notifier;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.AuditAction;
@@ -15,6 +12,7 @@ import dev.allot.env.Address;
 import dev.allot.env.Context;
 import dev.allot.env.Loop;
 import dev.allot.env.Message;
+import dev.allot.env.Notifier;
 import dev.allot.env.PeerConfig;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
@@ -26,7 +24,9 @@ import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.routing.RoutingMessage;
 import dev.allot.rpc.CallMessage;
+import dev.allot.rpc.NoticeRelay;
 import dev.allot.rpc.Response;
+import dev.allot.rpc.RpcClient;
 import dev.allot.rpc.RpcServer;
 import dev.allot.shard.ShardReadings;
 import dev.allot.task.OwnerMessage;
@@ -224,7 +224,9 @@ final class Duties {
         if (context.notifier() == null) {
           reply.accept(new Response.NotServed("it has no --notify-program"));
         } else {
-          context.notifier().send(call.notice(), taken -> reply.accept(new Response.NoticeSent(taken)));
+          context
+              .notifier()
+              .send(call.notice(), taken -> reply.accept(new Response.NoticeSent(taken)));
         }
       }
       case CallMessage.FindCall find -> answer(() -> rpcServer.receive(from, find));
