@@ -15,3 +15,13 @@ It was a known issue of 0.7.0, and a story in the simulator showed it.
 **Tests.** In `BadBuildStoriesTest`, `aBuildThatStartsNoCommandDoesNotReachEveryPeer`, which was expected to fail, and `theRollGoesOnOnceCommandsStartAgain`.
 
 **A worker that vanishes.** One that went just after its restart halted the roll, as it looks like a build that kills its machine. The budget now leaves out the first such worker once it is removed. The cost is that such a build takes down one more. Stable peers, and workers that keep crashing or never came back, count as before. `aRollGoesOnThoughOneWorkerVanishes` was expected to fail, and `butNotIfEachDoes` guards the other side. I ran neither on real peers.
+
+## Commands that start and then fail (Q38 of 0.9.0)
+
+"No rule can tell" was wrong. Since sick workers are [found](../sick-workers.md), each assignment says whether its lane's commands work elsewhere. So a peer on trial now also counts as unfit if six commands have failed quickly, one of them of such a lane, and none has worked in this process. It needs no new message, and so works at level 7.
+
+`norDoesOneWhoseCommandsStartAndThenFail` was expected to fail, and passes. Two new stories guard the other side: a team whose commands all fail, and one of whose commands 95% fail, hold up no roll. None of this was run on real peers.
+
+The cost is that a sound worker which gets six bad commands first holds its place in the roll, until a minute after a command has worked there, or ten minutes after the last failure.
+
+**A build that dies after a minute** still reaches every peer (`aBuildThatDiesAfterAMinuteDoesNotReachEveryPeer`, expected to fail). A longer trial only moves that limit, and a small pool's roll is over by then. A trial as long as the roll was weighed and not built: in a large fleet, rented workers vanish all the time, and each would halt the roll.
