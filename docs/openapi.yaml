@@ -718,6 +718,7 @@ paths:
                 required: [may_change]
                 properties:
                   may_change: {type: boolean, description: "It may submit, change and cancel work in the lanes that it sees."}
+                  lane: {type: string, description: "The lane or group whose jobs its tasks may name. It is empty for the whole pool."}
         default: {$ref: "#/components/responses/Failure"}
   /v1/tokens:
     get:
@@ -1578,7 +1579,7 @@ components:
         hold: {type: boolean, default: false, description: "It waits until its job is released. It is not compared in a resend."}
         begin_at_ms: {type: integer, description: "It waits until this time, by the pool's date. It is not compared in a resend."}
         max_running: {type: integer, description: The most tasks of its job that run at once. They start in the order of their items.}
-        singleton: {type: string, description: "It starts once the lane's earlier jobs with this same text have ended. It needs a `job`."}
+        singleton: {type: string, description: "It starts once the earlier jobs with this same text have ended, in any lane, if their tokens are for the same lane or group. It needs a `job`."}
         spare_ids: {type: integer, description: "How many more ids its job takes if it is new, up to 1,000,000. The Nth is the job's id less N times the number of shards. sbatch gives them to an array's elements."}
         job_size: {type: integer, description: "How many tasks its job has in this lane. No task starts after a job that has fewer."}
         first_sender: {$ref: "#/components/schemas/FirstSender"}

@@ -14,4 +14,4 @@ So the line has exactly the jobs that have unfinished tasks. Letters are slow, s
 
 `sbatch` still lists its namesakes, and waits by id for those that are not in its line: jobs that are no singletons, and those of other lanes.
 
-**Cost.** A singleton's answer takes one more commit. Two singletons that are sent at one moment to different lanes can now overlap, as can any two until `allot upgrade finish`, where `sbatch` warns. The old lock prevented both. A line for all lanes would let one team block another's jobs. If the line's home goes back in time, the jobs that it has forgotten join again in any order. `SingletonStoriesTest.norDoThoseThatAreSentAtOnceToDifferentLanes` shows the first, and is expected to fail. The other two are known by reading.
+**Cost.** A singleton's answer takes one more commit. Two that are sent at one moment can overlap until `allot upgrade finish`, where `sbatch` warns. The old lock prevented that. At first [each lane had its own lines, and a restore shuffled them](bugs/singletons-of-different-lanes-overlapped.md).

@@ -35,4 +35,4 @@ Neither build lost an order there, as only the oldest jobs ran. `LostOrderStorie
 
 ## What is left
 
-Each start moves all the queues of its key, so beyond 32 a task is put behind the last, and shares its place. The first 1,000 limited jobs still stay in memory, as level 7 needs that, and as the bound of 10,000 queues counts only those in memory. A report still names all the jobs in memory.
+The bound of 32 queues [was lifted later](bugs/falling-items-lost-their-order.md). The first 1,000 limited jobs still stay in memory, as level 7 needs that, and as the bound of 10,000 queues counts only those in memory. A report still names all the jobs in memory.

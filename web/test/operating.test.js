@@ -176,7 +176,7 @@ test("a team's token gets the buttons, unless it is read-only", async (t) => {
     const page = await visit(t, await pool.call("POST", "/v1/tokens", wanted));
     const rights = page.waitForResponse("**/v1/rights");
     await find(page, "parked");
-    assert.deepEqual(await (await rights).json(), { may_change: !read_only });
+    assert.deepEqual(await (await rights).json(), { may_change: !read_only, lane: "batch" });
     if (read_only) {
       await page.waitForResponse("**/v1/status");
       assert.equal(await page.locator(".actions").count(), 0);

@@ -71,7 +71,8 @@ import org.jspecify.annotations.Nullable;
  * @param notifyTo who is told of its job, by the operator's program
  * @param notifyOn when: any of {@link #NOTIFY_EVENTS}; by default when the job has ended
  * @param machines it runs on so many at once. Its slots, memory and devices are for each.
- * @param singleton it starts once the lane's earlier jobs with this same text have ended
+ * @param singleton it starts once the earlier jobs with this same text have ended, if their tokens
+ *     are for the same lane or group
  */
 @Value.Builder
 @Built

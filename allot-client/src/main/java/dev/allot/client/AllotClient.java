@@ -577,6 +577,11 @@ public final class AllotClient {
     return sendToJob(call, cancel.lane(), cancel.job()).as(JobPage.class).jobs();
   }
 
+  /** The lane or group whose jobs its tasks may name. It is empty for the whole pool. */
+  public String scope() {
+    return failover.send(Call.get("/v1/rights")).body().path("lane").asText();
+  }
+
   public Lanes lanes() {
     return failover.send(Call.get("/v1/lanes")).as(Lanes.class);
   }

@@ -286,6 +286,12 @@ final class JobServer {
         jobs.controls.apply(apply.job(), apply.control()), List.of(), apply.laneVersion());
   }
 
+  static Response checkQueues(ShardJobs jobs, Request.CheckQueues check) {
+    return jobs.countQueuesOf(check.job()) > check.most()
+        ? new Response.Overtaken(Map.of())
+        : new Response.Noted();
+  }
+
   static Response find(ShardJobs jobs, Request.FindJobs find) {
     return new Response.Records(
         Stream.concat(

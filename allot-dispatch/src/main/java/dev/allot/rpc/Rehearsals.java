@@ -41,6 +41,7 @@ final class Rehearsals {
       case Request.SetControl set -> List.of(set.job());
       case Request.ApplyControl apply -> List.of(apply.job());
       case Request.FindJobs find when find.ids().isEmpty() -> find.names();
+      case Request.CheckQueues check -> List.of(check.job());
       case Request.SealJobs seal -> seal.jobs();
       case Request.ReadUnchecked read -> read.names();
       case Request.ReadSuccessors read -> read.names();

@@ -219,6 +219,10 @@ public sealed interface Request {
   /** To a shard of the job's lane. Answered with {@link Response.Controlled}. */
   record ApplyControl(long laneVersion, JobRef job, JobControl control) implements Request {}
 
+  /** Answered with {@link Response.Overtaken} if the job has more queues there. */
+  @Since(8)
+  record CheckQueues(JobRef job, int most) implements Request {}
+
   /** Answered with {@link Response.Records}. */
   record FindJobs(long laneVersion, List<JobRef> names, List<Long> ids) implements Request {}
 

@@ -284,6 +284,7 @@ public final class RpcServer {
       case Request.ApplyControl apply -> onceCommitted.accept(JobServer.applyControl(jobs, apply));
       case Request.ReadSuccessors read ->
           onceCommitted.accept(JobServer.readSuccessors(jobs, router.view().level(), read));
+      case Request.CheckQueues check -> onceCommitted.accept(JobServer.checkQueues(jobs, check));
       case Request.FindJobs find -> onceCommitted.accept(JobServer.find(jobs, find));
       case Request.SealJobs seal -> onceCommitted.accept(JobServer.seal(jobs, seal));
       case Request.ReadWaits read ->

@@ -174,7 +174,12 @@ public final class TeamApi implements PoolApi {
   }
 
   private Caller narrowed(@Nullable Caller caller) {
-    return Caller.orAnonymous(caller).narrowedTo(sender, holder == null ? subtree : holder.visible);
+    return Caller.orAnonymous(caller).narrowedTo(sender, visible());
+  }
+
+  /** The lane or group whose jobs its tasks may name. */
+  public String visible() {
+    return holder == null ? subtree : holder.visible;
   }
 
   private boolean allAllowed(List<TaskRequest> tasks, Reply<?> reply) {

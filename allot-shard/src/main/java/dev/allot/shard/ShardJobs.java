@@ -18,6 +18,7 @@ import dev.allot.shard.job.ItemWaits;
 import dev.allot.shard.job.ItemWatches;
 import dev.allot.shard.job.JobMail;
 import dev.allot.shard.job.JobReports;
+import dev.allot.shard.job.Singletons;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
@@ -42,7 +43,6 @@ import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.upgrade.LaneImport;
 import dev.allot.shard.upgrade.OldRows;
-import dev.allot.spec.WaitKind;
 import dev.allot.view.View;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -83,6 +83,7 @@ public final class ShardJobs {
   final BeginTimes beginTimes;
   final JobReports reports;
   final Gates gates;
+  final Singletons singletons;
   final ItemWaits items;
   private final ItemWatches watches;
 
@@ -142,7 +143,8 @@ public final class ShardJobs {
     reports = new JobReports(state, batch, rows, mail);
     items = new ItemWaits(state, batch, parking, mail, cancellations);
     watches = new ItemWatches(state, batch, parking, rows, results, mail);
-    gates = new Gates(state, parking, mail, cancellations, items, loop);
+    singletons = new Singletons(state, parking, mail, loop);
+    gates = new Gates(state, parking, mail, cancellations, items, singletons);
     controls = new Controls(state, batch, parking, mail);
     restoreChecks = new RestoreChecks(state, batch, home, rows, controls, random);
     traces = restoreChecks.traces;
@@ -156,7 +158,7 @@ public final class ShardJobs {
     state.onStopped(
         queue -> {
           reports.stopped(queue);
-          gates.leaveLineIfOver(queue);
+          singletons.leaveIfOver(queue);
         });
     state.onGranted(reports::granted);
     parking.onLoaded(gates::checkAgainIfDue);
@@ -318,6 +320,10 @@ public final class ShardJobs {
         Runnable::run);
   }
 
+  public int countQueuesOf(JobRef job) {
+    return rows.countQueuesOf(job.lane(), job.job());
+  }
+
   public List<JobTally> talliesOf(List<JobRef> jobs) {
     return jobs.stream().map(rows::tallyOf).toList();
   }
@@ -342,8 +348,10 @@ public final class ShardJobs {
   private void receive(int from, Letter letter) {
     switch (letter) {
       case Letter.Report report -> home.receive(from, report);
-      case Letter.Follow follow when follow.on().kind() == WaitKind.TURN ->
-          home.lines.receive(from, follow);
+      case Letter.JoinLine join -> home.lines.receive(from, join);
+      case Letter.Placed placed -> singletons.receive(placed);
+      case Letter.RollCall call -> singletons.receive(call);
+      case Letter.AllJoined answer -> home.lines.receive(from, answer);
       case Letter.LeaveLine leave -> home.lines.receive(from, leave);
       case Letter.NextInLine next -> home.lines.receive(next);
       case Letter.Follow follow -> home.followers.receive(from, follow);

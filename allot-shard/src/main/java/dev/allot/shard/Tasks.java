@@ -18,6 +18,7 @@ import dev.allot.lane.Lane;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.cleanup.Retirement;
 import dev.allot.shard.job.Gates;
+import dev.allot.shard.job.Singletons;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.Dependency;
 import dev.allot.shard.model.JobRef;
@@ -189,7 +190,7 @@ public final class Tasks {
                 i ->
                     answers.get(i).task() != null
                         && answers.get(i).status() != Submission.Status.CONFLICT
-                        && Gates.lineOf(arrival.tasks.get(i).after()) != null)
+                        && Singletons.lineOf(arrival.tasks.get(i).after()) != null)
             .boxed()
             .toList();
     if (singletons.isEmpty()) {
@@ -197,7 +198,7 @@ public final class Tasks {
       return;
     }
     // One that is sent after this answer must not get its place in line first.
-    jobs.gates.whenInLine(
+    jobs.singletons.whenInLine(
         Lists.transform(singletons, i -> requireNonNull(answers.get(i).task())),
         inLine -> {
           if (!inLine) {

@@ -187,6 +187,7 @@ class StandInPoolTest {
 
   @Test
   void aSingletonWaitsOnlyForItsNamesakesWhereThePoolKnowsNoLines() throws IOException {
+    answer("/v1/rights", _ -> "{'may_change': true}");
     answer(
         "/v1/tasks",
         body ->
@@ -203,6 +204,7 @@ class StandInPoolTest {
   /** Gives the requests that stored it. A rival is listed from the first of those on. */
   private List<String> sendSingleton(boolean rival) throws IOException {
     List<String> sent = new CopyOnWriteArrayList<>();
+    answer("/v1/rights", _ -> "{'may_change': true, 'lane': 'batch'}");
     answer(
         "/v1/tasks",
         body -> {

@@ -19,6 +19,7 @@ import dev.allot.rpc.Response;
 import dev.allot.rpc.RpcClient;
 import dev.allot.shard.model.JobControl;
 import dev.allot.shard.model.JobRef;
+import dev.allot.shard.queue.JobLimits;
 import dev.allot.shard.record.ChangeScope;
 import dev.allot.shard.record.JobRecord;
 import dev.allot.shard.record.JobRevision;
@@ -344,7 +345,36 @@ public final class JobChanger {
                 ApiError.Code.NOT_FOUND,
                 "job: there is no job '%s' in lane %s".formatted(change.job(), change.lane()));
       }
-      goOn(then);
+      boolean limits = change.maxRunning() != null && change.maxRunning() > 0 && jobs.level() >= 8;
+      forEach(limits ? line : List.of(), (job, _, done) -> checkQueues(job, done), then);
+    }
+
+    /** A shard keeps all of a limited job's queues in memory, to find its next item. */
+    private void checkQueues(JobRecord job, Runnable done) {
+      var check = new Request.CheckQueues(job.ref, JobLimits.MOST_QUEUES_PER_LANE);
+      Consumer<Response> onAnswer =
+          answer -> {
+            if (answer instanceof Response.Overtaken) {
+              error =
+                  new ApiError(
+                      ApiError.Code.CONFLICT,
+                      "max_running: the job could not keep its order, as a shard has over %s among its tasks; hold it, or send it again with the limit"
+                          .formatted(JobLimits.MOST_QUEUES));
+            }
+          };
+      new Gather<>(rpc, Response.class, onAnswer)
+          .atOnce(
+              jobs.lanes().get(name.lane()).shards().stream()
+                  .filter(shard -> job.tasksOn(shard) > check.most())
+                  .map(shard -> new Gather.Question(shard, check))
+                  .toList(),
+              0,
+              away -> {
+                if (!away.isEmpty()) {
+                  error = new ApiError(ApiError.Code.UNAVAILABLE, Outage.ofShards(away));
+                }
+                done.run();
+              });
     }
 
     @Override

@@ -300,21 +300,24 @@ public final class Rerunner {
       read(at, at.listing(), List.of(), 1);
     }
 
-    /** Results are listed newest first, so a limited job's must be read together, and sorted. */
+    /** Results are listed newest first, so they are sorted, and a limited job's read together. */
     private void read(Cursor at, @Nullable String listing, List<Task> earlier, int pages) {
       Consumer<TaskPage> onPage =
           page -> {
             List<Task> tasks = Stream.concat(earlier.stream(), page.tasks().stream()).toList();
-            if (tasks.stream().noneMatch(this::startsInOrder)) {
-              sift(at, page);
-            } else if (page.next() != null
-                && page.unreachableShards() == null
-                && pages < PAGES_IN_ORDER) {
+            boolean goesOn =
+                page.next() != null
+                    && page.unreachableShards() == null
+                    && tasks.stream().anyMatch(this::startsInOrder);
+            boolean inParts = goesOn && tasks.size() < at.wanted();
+            long room = jobs.lanes().get(requireNonNull(link).origin().lane()).maxWaiting();
+            if (goesOn && pages < PAGES_IN_ORDER) {
               read(at, page.next(), tasks, pages + 1);
-            } else if (page.unreachableShards() == null
-                && tasks.size() < at.wanted()
-                && page.next() != null
-                && tasks.stream().anyMatch(this::isAStep)) {
+            } else if (inParts && at.wanted() > room) {
+              conflict(
+                  "to keep their order, its %d tasks must all wait at once; raise the lane's max_waiting, or submit those items under a new name"
+                      .formatted(at.wanted()));
+            } else if (inParts && tasks.stream().anyMatch(this::isAStep)) {
               conflict(
                   "its tasks run one by one, and a rerun can keep at most %d of them in order; submit those items under a new name"
                       .formatted(tasks.size()));

@@ -18,6 +18,7 @@ import dev.allot.api.FirstSender;
 import dev.allot.api.JobInput;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
+import dev.allot.api.Sender;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Countdown;
@@ -628,8 +629,18 @@ public final class RequestJobs {
         .collect(Collectors.toSet());
   }
 
-  /** The task as it goes to this shard. {@code invalid} is its lane's or its waits' objection. */
-  public NewTask taskFor(int place, int shard, long origin, @Nullable ApiError invalid) {
+  /**
+   * The task as it goes to this shard.
+   *
+   * @param invalid its lane's or its waits' objection
+   * @param scopes gives the lane or group that a sender's singletons share
+   */
+  public NewTask taskFor(
+      int place,
+      int shard,
+      long origin,
+      @Nullable ApiError invalid,
+      Function<@Nullable Sender, String> scopes) {
     Member member = members.get(place);
     Opening.Answer opened = member.entry == null ? null : member.entry.opened;
     List<Dependency> after = new ArrayList<>(member.awaited.size());
@@ -645,8 +656,10 @@ public final class RequestJobs {
     }
     String line = member.spec.job().singleton();
     if (line != null) {
-      after.add(
-          Dependency.on(JobRef.named(member.lane, line), WaitKind.TURN, 0, Naming.BY_ID, false));
+      String path = scopes.apply(member.spec.sender());
+      Lane scope =
+          path.isEmpty() ? lanes.get(Lane.ROOT) : requireNonNullElse(lanes.open(path), member.lane);
+      after.add(Dependency.on(JobRef.named(scope, line), WaitKind.TURN, 0, Naming.BY_ID, false));
     }
     TaskSpec spec =
         !(member.meanings.isEmpty() && member.sources.isEmpty()) ? resolved(member) : member.spec;

@@ -51,11 +51,21 @@ final class Senders {
         || !(caller.admin() || sender.equals(caller.sender()))) {
       return caller.tokenHash();
     }
+    return tokenOf(sender, poolConfig).map(PoolConfig.TeamToken::hash).orElse("");
+  }
+
+  /** The lane or group whose singletons a task joins. The admin's rerun joins its sender's. */
+  static String scopeOf(@Nullable Sender sender, Caller caller, PoolConfig poolConfig) {
+    return tokenOf(caller.admin() ? sender : null, poolConfig)
+        .map(PoolConfig.TeamToken::lane)
+        .orElse(caller.visible());
+  }
+
+  private static Optional<PoolConfig.TeamToken> tokenOf(
+      @Nullable Sender sender, PoolConfig poolConfig) {
     return poolConfig.tokens().stream()
         .filter(token -> new Sender(token.name(), token.account()).equals(sender))
-        .map(PoolConfig.TeamToken::hash)
-        .findFirst()
-        .orElse("");
+        .findFirst();
   }
 
   private static @Nullable Sender of(

@@ -455,7 +455,12 @@ public final class Submitter {
               : new ApiError(ApiError.Code.INVALID, "tasks[" + place + "]." + problem);
       NewTask task =
           jobs()
-              .taskFor(place, shard, firstOrigin + place, invalid)
+              .taskFor(
+                  place,
+                  shard,
+                  firstOrigin + place,
+                  invalid,
+                  sender -> Senders.scopeOf(sender, caller, router.view().poolConfig()))
               .withMostWaiting(mostWaiting.get(items[place].laneKey().lane(), shard));
 
       Supplier<String> source =

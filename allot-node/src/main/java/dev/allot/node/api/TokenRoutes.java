@@ -45,7 +45,7 @@ final class TokenRoutes {
 
   private record Listing(List<Token> tokens) {}
 
-  private record Rights(boolean mayChange) {}
+  private record Rights(boolean mayChange, String lane) {}
 
   private TokenRoutes() {}
 
@@ -73,7 +73,10 @@ final class TokenRoutes {
         .pool()
         .<Rights>json(
             (api, reply) ->
-                reply.ok(new Rights(!(api instanceof TeamApi team && team.readOnly()))));
+                reply.ok(
+                    api instanceof TeamApi team
+                        ? new Rights(!team.readOnly(), team.visible())
+                        : new Rights(true, "")));
   }
 
   private static CompletableFuture<ApiResponse> add(ApiRequest request, Sealer sealer) {

@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.allot.api.Task;
-import dev.allot.env.Countdown;
-import dev.allot.env.Loop;
 import dev.allot.shard.claim.Cancellations;
 import dev.allot.shard.claim.Retries;
 import dev.allot.shard.model.Dependency;
@@ -22,14 +20,12 @@ import dev.allot.spec.WaitKind;
 import dev.allot.task.TaskRef;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +40,8 @@ public final class Gates {
   /** Starts the reason of a task that is cancelled for what became of another job. */
   public static final String WAS_TO_FOLLOW = "it was to run after ";
 
-  /** Well inside the time for which a gateway waits for a shard's answer. */
-  private static final long LINE_PATIENCE_MS = 1_000;
-
   private final ShardState state;
-  private final Loop loop;
+  private final Singletons singletons;
   private final Parking parking;
   private final JobMail mail;
   private final Cancellations cancellations;
@@ -61,8 +54,8 @@ public final class Gates {
       JobMail mail,
       Cancellations cancellations,
       ItemWaits items,
-      Loop loop) {
-    this.loop = loop;
+      Singletons singletons) {
+    this.singletons = singletons;
     this.items = items;
     this.state = state;
     this.parking = parking;
@@ -85,7 +78,7 @@ public final class Gates {
 
   /** Call it after the last task of a call, in the same batch. */
   public void endOfCall() {
-    grown.forEach(queue -> follow(queue.row()));
+    grown.forEach(this::follow);
     grown.clear();
   }
 
@@ -93,59 +86,8 @@ public final class Gates {
   public void finished(TaskQueue queue) {
     if (queue.unfinished() == 0) {
       unfollow(queue);
-      leaveLineIfOver(queue);
+      singletons.leaveIfOver(queue);
     }
-  }
-
-  /** The wait for a singleton's turn, which is the last; null if there is none. */
-  public static @Nullable Dependency lineOf(List<Dependency> waits) {
-    return waits.isEmpty() || waits.getLast().kind() != WaitKind.TURN ? null : waits.getLast();
-  }
-
-  /** Says whether these singletons have their places, which a silent home leaves open. */
-  public void whenInLine(List<TaskRef> tasks, Consumer<Boolean> then) {
-    List<TaskQueue> queues =
-        tasks.stream()
-            .map(TaskRef::queue)
-            .distinct()
-            .map(state::findQueue)
-            .filter(Objects::nonNull)
-            .filter(queue -> !isOver(queue) && lineOf(queue.key().after()) != null)
-            .toList();
-    Set<TaskQueue> placeless = new HashSet<>(queues);
-    // Whichever comes first counts: the last place, or the end of its patience.
-    Countdown first = new Countdown(1, () -> then.accept(placeless.isEmpty()));
-    loop.afterMs(LINE_PATIENCE_MS, first::done);
-    Countdown places = new Countdown(queues.size(), first::done);
-    for (TaskQueue queue : queues) {
-      Dependency line = requireNonNull(lineOf(queue.key().after()));
-      mail.post(
-          homeOf(line),
-          question(queue.row(), line),
-          () -> {
-            placeless.remove(queue);
-            places.done();
-          });
-    }
-  }
-
-  /** A task that was cancelled without its worker's word may still run. */
-  private static boolean isOver(TaskQueue queue) {
-    return queue.unfinished() == 0 && queue.stopping == 0;
-  }
-
-  public void leaveLineIfOver(TaskQueue queue) {
-    Dependency line = lineOf(queue.key().after());
-    if (line != null && isOver(queue)) {
-      leaveLine(question(queue.row(), line));
-    }
-  }
-
-  private void leaveLine(Letter.Follow asked) {
-    mail.post(
-        homeOf(asked.on()),
-        new Letter.LeaveLine(
-            asked.on().ref(), asked.follower().id(), asked.queue(), asked.tasks()));
   }
 
   /** Follows again for a page of the queues from this one on. Gives the next, or null. */
@@ -158,7 +100,7 @@ public final class Gates {
               if (waitsWereMet(queue) && mustCheckAgain(queue)) {
                 checkAgainIfDue(requireNonNull(parking.load(queue.id)));
               } else {
-                follow(queue.row());
+                follow(queue);
               }
             });
     page.queues().stream()
@@ -209,7 +151,7 @@ public final class Gates {
   private void checkAgain(TaskQueue queue) {
     queue.gate = Gate.metBefore(state.era());
     state.changed(queue);
-    follow(queue.row());
+    follow(queue);
   }
 
   public void receive(Letter.Verdict verdict) {
@@ -226,18 +168,16 @@ public final class Gates {
       return;
     }
     TaskQueue queue = state.findQueue(asked.queue());
-    if (asked.on().kind() == WaitKind.TURN
-        && (queue == null || isOver(queue) || !queue.job().equals(asked.follower()))) {
-      leaveLine(asked);
+    if (asked.on().kind() == WaitKind.TURN && singletons.hasLeft(asked)) {
       return;
     }
     if (queue == null || !queue.awaitsJobs()) {
       return;
     }
-    Letter.Follow latest = question(queue.row(), asked.on());
+    Letter.Follow latest = question(queue, asked.on());
     if (asked.supersedes(latest)) {
       // This shard went back in time, and the home took its new question for a stale one.
-      follow(queue.row());
+      follow(queue);
       return;
     }
     if (latest.supersedes(asked)) {
@@ -277,7 +217,7 @@ public final class Gates {
     } else if (queue.gate.moved()) {
       queue.gate = queue.gate.nextRound();
       state.changed(queue);
-      follow(queue.row());
+      follow(queue);
     } else {
       passed(queue);
     }
@@ -381,7 +321,7 @@ public final class Gates {
         conditions.add(conditionOf(kind, names));
       }
     }
-    Dependency line = lineOf(awaitedBy(queue.row()));
+    Dependency line = Singletons.lineOf(awaitedBy(queue.row()));
     if (line != null) {
       conditions.add(conditionOf(WaitKind.TURN, List.of(line.job())));
     }
@@ -406,30 +346,21 @@ public final class Gates {
         Lists.transform(inputs, Dependency::onFilesOf));
   }
 
-  private void follow(QueueRow queue) {
-    // It keeps its place while it runs.
-    Dependency line = lineOf(queue.key().after());
-    if (line != null) {
-      mail.post(homeOf(line), question(queue, line));
-    }
-    for (Dependency on : followedBy(queue)) {
+  private void follow(TaskQueue queue) {
+    singletons.join(queue);
+    for (Dependency on : followedBy(queue.row())) {
       mail.post(homeOf(on), question(queue, queue.key().withSiblingsOf(on)));
     }
   }
 
-  private Letter.Follow question(QueueRow queue, Dependency on) {
+  static Letter.Follow question(TaskQueue queue, Dependency on) {
     return new Letter.Follow(
-        on,
-        queue.id(),
-        queue.tail(),
-        queue.key().jobIn(state.lanePart(queue.key().lane()).serial),
-        queue.gate().round(),
-        queue.gate().metBeforeEra());
+        on, queue.id, queue.tail(), queue.job(), queue.gate.round(), queue.gate.metBeforeEra());
   }
 
   private void unfollow(TaskQueue queue) {
     for (Dependency on : followedBy(queue.row())) {
-      mail.post(homeOf(on), new Letter.Unfollow(on.ref(), queue.id, queue.row().tail()));
+      mail.post(homeOf(on), new Letter.Unfollow(on.ref(), queue.id, queue.tail()));
     }
   }
 

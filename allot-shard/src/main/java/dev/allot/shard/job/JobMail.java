@@ -1,8 +1,6 @@
 package dev.allot.shard.job;
 
-import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimap;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.Room;
@@ -10,11 +8,9 @@ import dev.allot.env.Store;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,8 +39,6 @@ public final class JobMail {
 
   private record Bundle(List<Letter> letters) {}
 
-  private record Receipt(long row, Runnable action) {}
-
   /** Below level 8 all lanes share this line. Its letters are older, and go first. */
   private static final int SHARED = -1;
 
@@ -65,7 +59,6 @@ public final class JobMail {
   private final Loop loop;
   private final Map<Line, List<Letter>> unsealed = new TreeMap<>(Line.ORDER);
   private final NavigableMap<Line, Route> routes = new TreeMap<>(Line.ORDER);
-  private final Multimap<Line, Runnable> unsealedReceipts = LinkedListMultimap.create();
   private Courier courier = (_, _, onAnswer) -> onAnswer.accept(false);
   private long nextRow;
   private long committedUpTo;
@@ -104,12 +97,6 @@ public final class JobMail {
     post(shard, Letter.laneOf(letter), letter);
   }
 
-  /** Runs the action once the receiver has committed it, unless the shard closes first. */
-  void post(int shard, Letter letter, Runnable onDelivered) {
-    post(shard, letter);
-    unsealedReceipts.put(lineOf(shard, Letter.laneOf(letter)), onDelivered);
-  }
-
   private Line lineOf(int shard, int lane) {
     return new Line(shard, level.getAsInt() >= 8 ? lane : SHARED);
   }
@@ -126,13 +113,9 @@ public final class JobMail {
       return;
     }
     unsealed.forEach(
-        (line, letters) -> {
-          Lists.partition(letters, LETTERS_PER_ROW)
-              .forEach(some -> batch.insert(line.key(term, nextRow++), new Bundle(some)));
-          for (Runnable action : unsealedReceipts.removeAll(line)) {
-            routeOf(line).receipts.add(new Receipt(nextRow - 1, action));
-          }
-        });
+        (line, letters) ->
+            Lists.partition(letters, LETTERS_PER_ROW)
+                .forEach(some -> batch.insert(line.key(term, nextRow++), new Bundle(some))));
     List<Route> due = unsealed.keySet().stream().map(this::routeOf).toList();
     unsealed.clear();
     long upTo = nextRow;
@@ -150,7 +133,6 @@ public final class JobMail {
   /** The letters of one line, of which one call at a time is under way. */
   private final class Route {
     private final Line line;
-    private final Deque<Receipt> receipts = new ArrayDeque<>(0);
     private byte[] from;
     private boolean busy;
 
@@ -190,10 +172,6 @@ public final class JobMail {
       if (taken && batch.room().atLeast(Room.SCARCE)) {
         rows.forEach(batch::delete);
         from = RowKeys.justAfter(rows.getLast().key());
-        while (!receipts.isEmpty()
-            && Arrays.compareUnsigned(line.key(term, receipts.getFirst().row), from) < 0) {
-          receipts.removeFirst().action.run();
-        }
         send();
       } else {
         loop.afterMs(RETRY_MS, () -> batch.guarded(this::send));

@@ -43,6 +43,8 @@ public sealed interface Letter {
       case SiblingLeft news -> news.expired.lane();
       case TellWatchers page -> page.lane;
       case Unpark unpark -> unpark.job.lane();
+      case JoinLine join -> join.asked.on.lane();
+      case Placed placed -> placed.asked.on.lane();
       case LeaveLine leave -> leave.line.lane();
       case NextInLine next -> next.line.lane();
       case AskItems asked -> asked.jobs.getFirst().lane();
@@ -159,6 +161,26 @@ public sealed interface Letter {
 
   /** To the home. */
   record CensusReturn(Census of, JobTally tally) implements Letter {}
+
+  /**
+   * To a line of singletons. It asks for a {@link Verdict}, and for a place unless it names one.
+   *
+   * @param running whether a task of the queue is with a worker
+   */
+  @Since(8)
+  record JoinLine(Follow asked, @Nullable Long place, boolean running) implements Letter {}
+
+  /** From a line. */
+  @Since(8)
+  record Placed(Follow asked, long place) implements Letter {}
+
+  /** From the lines, which have gone back in time: the queues from this one on must join again. */
+  @Since(8)
+  record RollCall(long era, long fromQueue) implements Letter {}
+
+  /** The answer, after the last has. */
+  @Since(8)
+  record AllJoined(long era) implements Letter {}
 
   /** To a line of singletons: the queue has ended, unless it has grown beyond this many tasks. */
   @Since(8)

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param items null unless its tasks each wait for an item of another job
  * @param watched whether tasks of another job may wait for single ones of its own
  * @param lastFailureBlock that of its latest task that did not succeed; kept only after a recovery
+ * @param placeInLine a singleton's, once its line has told it
  */
 public record QueueRow(
     long id,
@@ -48,7 +49,8 @@ public record QueueRow(
     boolean begun,
     @Nullable Row items,
     boolean watched,
-    @Since(6) @Nullable Long lastFailureBlock) {
+    @Since(6) @Nullable Long lastFailureBlock,
+    @Since(8) @Nullable Long placeInLine) {
 
   /** Data formats 1 and 2 have no times or gate. */
   public QueueRow {
@@ -81,6 +83,7 @@ public record QueueRow(
         false,
         null,
         false,
+        null,
         null);
   }
 
@@ -124,7 +127,8 @@ public record QueueRow(
         false,
         other.failedSince(requireNonNullElse(lastFailureBlock, 0L))
             ? other.lastFailureBlock
-            : lastFailureBlock);
+            : lastFailureBlock,
+        null);
   }
 
   public boolean failedSince(long block) {

@@ -52,7 +52,7 @@ public final class JobLimit {
   private final ItemTurns turns;
   private int queues;
 
-  /** Of queues. Only a job that gets its limit after it was sent can have so many. */
+  /** Of queues. Only a job that got its limit late, and below level 8, can have so many. */
   private boolean tooMany;
 
   private boolean inOrder = true;

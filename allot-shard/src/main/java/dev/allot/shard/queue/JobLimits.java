@@ -45,6 +45,10 @@ public final class JobLimits {
   /** Those queues are in the journal, which a new owner reads in one step. */
   public static final int MOST_QUEUES_PER_LANE = 10_000;
 
+  /** That bound in a user's words. */
+  public static final String MOST_QUEUES =
+      MOST_QUEUES_PER_LANE + " different priorities, begin times, waits and falling items";
+
   /** A report lists about this many tasks, of all its jobs together. */
   private static final int TURNS_PER_REPORT = 2_000;
 

@@ -7,7 +7,6 @@ import com.google.common.collect.SetMultimap;
 import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.task.Shape;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +18,6 @@ import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +33,8 @@ public final class LaneQueues {
       Comparator.comparingLong((TaskQueue queue) -> -(long) queue.priority())
           .thenComparingLong(queue -> queue.entry.account.running)
           .thenComparingDouble(queue -> queue.entry.account.hadMs)
-          .thenComparingLong(queue -> queue.entry.turn);
-
-  /**
-   * Each start moves all the queues of its key. Beyond these, tasks stand in the order they came.
-   */
-  private static final int MOST_RUNS = 32;
+          .thenComparingLong(queue -> queue.entry.turn())
+          .thenComparingLong(queue -> queue.id);
 
   private final SetMultimap<String, TaskQueue> byJob = LinkedHashMultimap.create(1, 1);
   private final Map<QueueKey, Account> byKey = new HashMap<>();
@@ -69,7 +63,10 @@ public final class LaneQueues {
   /** The waiting tasks that need the same of a peer. */
   public static final class OfShape {
     private final Shape shape;
+
+    /** The first of each key, as a start would else move all of its queues. */
     private final NavigableSet<TaskQueue> startable = new TreeSet<>(SHARE_ORDER);
+
     private long waitingTasks;
     private long startableTasks;
 
@@ -98,16 +95,16 @@ public final class LaneQueues {
 
   /** What the queues of one key run, and have run. A restart closes a queue to new tasks. */
   private static final class Account {
-    /** The oldest first. */
-    final List<TaskQueue> queues = new ArrayList<>(1);
+    final NavigableSet<TaskQueue> queues = new TreeSet<>(Comparator.comparingLong(each -> each.id));
+    final NavigableSet<TaskQueue> startable = new TreeSet<>(SHARE_ORDER);
 
     long running;
     double hadMs;
     long countedAtMs;
-    int startableQueues;
+    long turn;
 
     boolean busy() {
-      return running > 0 || startableQueues > 0;
+      return running > 0 || !startable.isEmpty();
     }
   }
 
@@ -119,15 +116,13 @@ public final class LaneQueues {
     private long awaitingJobs;
     private boolean idle;
     private boolean limited;
-    private long turn;
-
     private long running;
     private int place;
     private int priority;
     private Account account = new Account();
 
     long turn() {
-      return turn;
+      return account.turn;
     }
   }
 
@@ -168,8 +163,7 @@ public final class LaneQueues {
    */
   public @Nullable TaskQueue queueFor(QueueKey key, long item, Predicate<TaskQueue> takesTasks) {
     Account account = byKey.get(key);
-    List<TaskQueue> alike = account == null ? List.of() : account.queues;
-    for (TaskQueue queue : alike.reversed()) {
+    for (TaskQueue queue : account == null ? List.<TaskQueue>of() : account.queues.reversed()) {
       if (!takesTasks.test(queue)) {
         continue;
       }
@@ -177,7 +171,7 @@ public final class LaneQueues {
         return queue;
       }
       if (key.maxRunning() == 0 || (queue.lastItem == Turn.NO_ITEM) == (item == Turn.NO_ITEM)) {
-        return item >= queue.lastItem || alike.size() >= MOST_RUNS ? queue : null;
+        return item >= queue.lastItem ? queue : null;
       }
     }
     return null;
@@ -222,7 +216,6 @@ public final class LaneQueues {
     byJob.put(queue.key().job(), queue);
     queue.entry.account = byKey.computeIfAbsent(queue.key(), _ -> new Account());
     queue.entry.account.queues.add(queue);
-    queue.entry.account.queues.sort(Comparator.comparingLong(each -> each.id));
     heapBytes += queue.key().heapBytes();
     moves++;
   }
@@ -267,7 +260,7 @@ public final class LaneQueues {
 
   /** Sends a queue that has had its turn behind the others of its priority, with all of its key. */
   public void served(TaskQueue queue) {
-    resort(queue.entry.account, () -> {}, each -> each.entry.turn = nextTurn++);
+    resort(queue, () -> queue.entry.account.turn = nextTurn++);
   }
 
   /** The running tasks of all the queues of its key. */
@@ -286,40 +279,27 @@ public final class LaneQueues {
     double ranMs = (double) account.running * (nowMs - account.countedAtMs);
     evenMs += ranMs / Math.max(1, busyJobs);
     resort(
-        account,
+        queue,
         () -> {
           account.hadMs += ranMs;
           account.countedAtMs = nowMs;
-          count(account, more, 0);
-        },
-        _ -> {});
+          account.running += more;
+        });
   }
 
-  private void count(Account account, long moreRunning, int moreStartable) {
+  /** The queue's key leaves its line while that by which it is sorted changes. */
+  private void resort(TaskQueue queue, Runnable change) {
+    Account account = queue.entry.account;
+    OfShape group = of(queue.key().shape());
+    if (!account.startable.isEmpty()) {
+      requireNonNull(group).startable.remove(account.startable.first());
+    }
     busyJobs -= account.busy() ? 1 : 0;
-    account.running += moreRunning;
-    account.startableQueues += moreStartable;
-    busyJobs += account.busy() ? 1 : 0;
-  }
-
-  /** Its queues leave their line while that by which they are sorted changes. */
-  private void resort(Account account, Runnable change, Consumer<TaskQueue> changeEach) {
-    if (account.startableQueues == 0) {
-      change.run();
-      return;
-    }
-    Set<TaskQueue> line = requireNonNull(of(account.queues.getFirst().key().shape())).startable;
-    if (line.size() == 1) {
-      change.run();
-      changeEach.accept(line.iterator().next());
-      return;
-    }
-    List<TaskQueue> inLine =
-        account.queues.stream().filter(each -> each.entry.startableTasks > 0).toList();
-    inLine.forEach(line::remove);
     change.run();
-    inLine.forEach(changeEach);
-    line.addAll(inLine);
+    busyJobs += account.busy() ? 1 : 0;
+    if (!account.startable.isEmpty()) {
+      requireNonNull(group).startable.add(account.startable.first());
+    }
   }
 
   private void index(TaskQueue queue, long waiting, long startable, long bytes) {
@@ -348,15 +328,13 @@ public final class LaneQueues {
     group.waitingTasks += more;
     group.startableTasks += startable - entry.startableTasks;
     if (startable > 0 && entry.startableTasks == 0) {
-      if (entry.account.startableQueues == 0) {
+      if (entry.account.startable.isEmpty()) {
         entry.account.hadMs = Math.max(entry.account.hadMs, evenMs);
+        entry.account.turn = nextTurn++;
       }
-      entry.turn = nextTurn++;
-      group.startable.add(queue);
-      count(entry.account, 0, 1);
+      resort(queue, () -> entry.account.startable.add(queue));
     } else if (startable == 0 && entry.startableTasks > 0) {
-      group.startable.remove(queue);
-      count(entry.account, 0, -1);
+      resort(queue, () -> entry.account.startable.remove(queue));
     }
     entry.waitingTasks = waiting;
     entry.startableTasks = startable;

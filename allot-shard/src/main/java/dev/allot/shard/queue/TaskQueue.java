@@ -98,6 +98,9 @@ public final class TaskQueue {
   /** See {@link QueueRow#lastFailureBlock}. */
   public @Nullable Long lastFailureBlock;
 
+  /** See {@link QueueRow#placeInLine}. */
+  public @Nullable Long placeInLine;
+
   /** Its claims whose tasks have their results, though they may still run. */
   public int stopping;
 
@@ -154,6 +157,7 @@ public final class TaskQueue {
     begun = row.begun();
     watched = row.watched();
     lastFailureBlock = row.lastFailureBlock();
+    placeInLine = row.placeInLine();
     items =
         key.after().stream().anyMatch(on -> on.kind() == WaitKind.EACH)
             ? new ItemFront(row.items())
@@ -324,6 +328,10 @@ public final class TaskQueue {
     return front.head();
   }
 
+  public long tail() {
+    return front.tail();
+  }
+
   public long waitingBytes() {
     return waitingBytes;
   }
@@ -371,7 +379,8 @@ public final class TaskQueue {
         begun,
         items == null ? null : items.row(),
         watched,
-        lastFailureBlock);
+        lastFailureBlock,
+        placeInLine);
   }
 
   public TaskRef append(TaskSpec spec, long nowMs) {

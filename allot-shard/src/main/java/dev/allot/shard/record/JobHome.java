@@ -64,7 +64,7 @@ public final class JobHome {
     registry = new Registry(state, batch, records, waits, checks);
     successors = new Successors(batch, records);
     followers = new Followers(state, batch, records, successors, mail);
-    lines = new SingletonLines(state, batch, records, mail);
+    lines = new SingletonLines(state, batch, records, mail, shardCount);
     sweptAtAgeMs = state.ageMs;
   }
 
@@ -196,6 +196,7 @@ public final class JobHome {
   public void tick(long poolsRetentionMs) {
     retentionMs = poolsRetentionMs;
     checks.tick();
+    lines.tick();
     records.notices.tick();
     records.index.enterOlder();
     // It goes by the shard's age, so that new owners neither repeat it nor put it off.

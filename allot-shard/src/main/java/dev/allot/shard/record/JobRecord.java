@@ -383,9 +383,8 @@ public final class JobRecord {
 
   /** A job that its sender has given up waits for no item. */
   public StoredItems.Sent items() {
-    // A large rerun sends its lowest items last. Once its lane is full, it must make room.
-    boolean lowerMayCome =
-        origin != null && !parts.open.isEmpty() && !abandoned && lackedItem() == null;
+    // A large rerun sends its lowest items last.
+    boolean lowerMayCome = origin != null && !parts.open.isEmpty() && !abandoned;
     return new StoredItems.Sent(
         requireNonNullElse(lastItem, Long.MIN_VALUE),
         gaps.values().stream()

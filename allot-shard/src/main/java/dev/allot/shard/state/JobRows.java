@@ -12,6 +12,7 @@ import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.JobTally;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
+import dev.allot.shard.queue.JobLimits;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.RowKeys;
@@ -19,8 +20,10 @@ import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,6 +42,11 @@ public final class JobRows {
   private final ShardState state;
   private final ShardBatch batch;
   private final Runnable flush;
+
+  /** By lane and job. Queues are parked only as a batch ends. */
+  private final Map<Map.Entry<Integer, String>, Integer> parkedQueues = new HashMap<>();
+
+  private long countedInBatch;
 
   /** Whether the shelf may have counts that were kept past their results, and are yet to go. */
   public boolean anyOutlastResults;
@@ -62,6 +70,21 @@ public final class JobRows {
     JobControl stored =
         job.job().isEmpty() ? null : batch.get(RowKeys.control(job), JobControl.class);
     return requireNonNullElse(stored, JobControl.NONE);
+  }
+
+  /** Those in memory and the parked ones, of which it counts only a few too many. */
+  public int countQueuesOf(int lane, String job) {
+    if (countedInBatch != batch.number()) {
+      countedInBatch = batch.number();
+      parkedQueues.clear();
+    }
+    byte[] from = RowKeys.parkedOfJob(lane, job, 0);
+    byte[] to = RowKeys.parkedOfJob(lane, job, Long.MAX_VALUE);
+    return openQueuesOf(lane, job).size()
+        + parkedQueues.computeIfAbsent(
+            Map.entry(lane, job),
+            _ ->
+                batch.scan(from, to, JobLimits.MOST_QUEUES_PER_LANE + 1, Integer.MAX_VALUE).size());
   }
 
   /** Moves a queue out of memory. Later tasks of its kind get a new one. */

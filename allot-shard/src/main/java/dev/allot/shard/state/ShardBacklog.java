@@ -187,10 +187,11 @@ public final class ShardBacklog {
       return mustMakeRoom(task, key.job()) ? null : Admitted.whyFull(lane);
     }
     String limit = limitReached(lane, key);
-    if (limit == null && queue == null && control.maxRunningOf(key) > 0 && hasTooManyQueues(key)) {
-      limit =
-          JobLimits.MOST_QUEUES_PER_LANE
-              + " different priorities, begin times and waits among a shard's tasks with max_running";
+    if (limit == null
+        && queue == null
+        && control.maxRunningOf(key) > 0
+        && hasTooManyQueues(task, key)) {
+      limit = JobLimits.MOST_QUEUES + " among a shard's tasks with max_running";
     }
     return limit == null || mustMakeRoom(task, key.job())
         ? null
@@ -235,10 +236,11 @@ public final class ShardBacklog {
   }
 
   /** Such queues stay in memory for their order. A job with only a few is always taken. */
-  private boolean hasTooManyQueues(QueueKey key) {
+  private boolean hasTooManyQueues(NewTask task, QueueKey key) {
     LaneQueues queues = state.lanePart(key.lane()).waiting();
-    return queues.limitedQueues() >= JobLimits.MOST_QUEUES_PER_LANE
-        && queues.ofJob(key.job()).size() >= FEW_QUEUES;
+    int most = JobLimits.MOST_QUEUES_PER_LANE;
+    return (queues.limitedQueues() >= most && queues.ofJob(key.job()).size() >= FEW_QUEUES)
+        || (task.tasksKnown() >= most && jobs.countQueuesOf(key.lane(), key.job()) >= most);
   }
 
   /** Accounts do not count, so that any number of people can share a lane. */

@@ -209,6 +209,7 @@ class ShardBacklogTest {
             false,
             null,
             false,
+            null,
             null));
     accept(task("j").stdin("x".repeat(1_000)));
 

@@ -96,8 +96,7 @@ class JobRowFormatTest {
 
   @Test
   void andThoseOfSingletonsLines() throws Exception {
-    assertThat(read("record.SingletonLines$Head", List.of(1, 2, 3)))
-        .contains("nextPlace=1, turn=2, jobs=3");
+    assertThat(read("record.SingletonLines$Head", List.of(1, 2))).contains("place=1, era=2");
     assertThat(read("record.SingletonLines$Place", List.of(1, 2))).contains("number=1, queues=2");
     assertThat(read("record.SingletonLines$Waiter", List.of(7, 8, List.of("Follow", FOLLOW))))
         .contains("place=7, shard=8", "queue=5, tasks=6");

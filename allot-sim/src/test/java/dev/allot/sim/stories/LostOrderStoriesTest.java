@@ -3,10 +3,12 @@ package dev.allot.sim.stories;
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
@@ -22,7 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ways in which a job that runs one task at a time used to lose the order of its items. */
 class LostOrderStoriesTest {
@@ -115,16 +118,53 @@ class LostOrderStoriesTest {
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail(
-      value = "Q21: a rerun sends its last items first, and must start those to make room",
-      withExceptions = AssertionError.class)
-  void alsoInALaneThatHasNoRoomForItAll() {
+  void butIsRefusedInALaneThatCouldNeverHoldItAll() {
     cancelALargeJob();
-    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, null, null, 5_000L)));
-    stage.world.runForMs(1_000);
-    var _ = catchThrowable(() -> stage.rerun("a", "big0"));
+    allowWaiting(5_000);
 
+    assertThatThrownBy(() -> stage.rerun("a", "big0")).hasMessageContaining("max_waiting");
+    assertThat(stage.jobs(null)).hasSize(1);
+  }
+
+  @Test
+  @Tag("sweep")
+  void andWaitsForItsFirstItemsInALaneThatOthersHaveFilled() {
+    cancelALargeJob();
+    allowWaiting(13_000);
+    stage.submit(jobs("other", 1, 6_000, STEP.toBuilder().maxRunning(null).hold(true).build()));
+
+    Stage.assertFails(() -> stage.rerun("a", "big0"), ApiError.Code.LANE_FULL);
+    stage.world.runForMs(5_000);
+    assertThat(stage.runs(_ -> true)).isEmpty();
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "other0", reply));
+    stage.world.runForMs(5_000);
+    stage.rerun("a", "big0");
+    // Its issuer looks again within 4 s.
+    stage.world.runForMs(2_000);
     assertItsFirstItemsRun();
+  }
+
+  @Test
+  void aSmallRerunMakesRoomForItself() {
+    stage.submit(items(STEP.toBuilder().hold(true).build()));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));
+    allowWaiting(ITEMS / 2);
+    for (int tries = 0;
+        tries < 20 && catchThrowable(() -> stage.rerun("a", "j")) != null;
+        tries++) {
+      stage.world.runForMs(1_000);
+    }
+    stage.world.runForMs(5_000);
+
+    assertThat(stage.runs(_ -> true))
+        .map(run -> run.request().position())
+        .hasSize(ITEMS)
+        .isSorted();
+  }
+
+  private void allowWaiting(long tasks) {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, null, null, tasks)));
+    stage.world.runForMs(1_000);
   }
 
   private void cancelALargeJob() {
@@ -174,37 +214,65 @@ class LostOrderStoriesTest {
   @Test
   void tasksThatWereSentBeforeTheLimitGetTheirTurnsByItem() {
     stage.submit(items(STEP.toBuilder().maxRunning(null).hold(true).build()).reversed());
-    var change = new JobChange("a", "j", false, null, null, 1);
-    stage.<List<Job>>call((api, reply) -> api.changeJob(change, null, reply));
+    limitAndRelease(stage);
 
     assertAllRunInOrder();
   }
 
   @Test
   @Tag("sweep")
-  @ExpectedToFail(
-      value = "Q21: a job with so many queues on a shard is not kept in memory",
-      withExceptions = AssertionError.class)
-  void evenIfTheyHaveOverTwentyThousandBeginTimes() {
-    int count = 21_000;
+  void butALateLimitIsRefusedIfTheyHaveOverTenThousandBeginTimes() {
     Stage oneShard = new Stage(1, Map.of("a", lane(1)), peers(4, 8));
-    TaskRequest.Builder held = STEP.toBuilder().maxRunning(null).hold(true);
-    Lists.partition(
-            IntStream.range(0, count)
-                .mapToObj(i -> held.key("j:" + (count - i)).beginAtMs(1L + i).build())
-                .toList(),
-            1_000)
-        .forEach(oneShard::submit);
-    for (var change :
-        List.of(
-            new JobChange("a", "j", null, null, null, 1), new JobChange("a", "j", false, null))) {
-      oneShard.<List<Job>>call((api, reply) -> api.changeJob(change, null, reply));
-      oneShard.world.runForMs(5_000);
-    }
+    sendBackwards(oneShard, 21_000, 1);
+
+    assertThatThrownBy(() -> limitAndRelease(oneShard)).hasMessageContaining("begin times");
+    assertThat(oneShard.runs(_ -> true)).isEmpty();
+  }
+
+  @Test
+  @Tag("sweep")
+  void andKeptIfTheyHaveFewer() {
+    Stage oneShard = new Stage(1, Map.of("a", lane(1)), peers(4, 8));
+    sendBackwards(oneShard, 9_000, 1);
+    limitAndRelease(oneShard);
+    oneShard.world.runForMs(5_000);
 
     assertThat(oneShard.runs(_ -> true))
         .map(run -> run.request().key())
         .startsWith("j:1", "j:2", "j:3");
+  }
+
+  private static void sendBackwards(Stage pool, int from, int to) {
+    TaskRequest.Builder held = STEP.toBuilder().maxRunning(null).hold(true);
+    Lists.partition(
+            IntStream.rangeClosed(to, from)
+                .mapToObj(i -> held.key("j:" + i).beginAtMs((long) i).build())
+                .toList()
+                .reversed(),
+            1_000)
+        .forEach(pool::submit);
+  }
+
+  private static void limitAndRelease(Stage pool) {
+    var change = new JobChange("a", "j", false, null, null, 1);
+    pool.<List<Job>>call((api, reply) -> api.changeJob(change, null, reply));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyRequestMayBringALowerItem(boolean limitedAtOnce) {
+    Stage oneShard = new Stage(1, Map.of("a", lane(1)), peers(4, 8));
+    TaskRequest.Builder held = STEP.toBuilder().maxRunning(limitedAtOnce ? 1 : null).hold(true);
+    for (int item = 100; item > 0; item--) {
+      oneShard.submit(List.of(held.position((long) item).key("k" + item).build()));
+    }
+    limitAndRelease(oneShard);
+    oneShard.world.runForMs(10_000);
+
+    assertThat(oneShard.runs(_ -> true))
+        .map(run -> run.request().position())
+        .hasSize(100)
+        .isSorted();
   }
 
   private static List<TaskRequest> items(TaskRequest task) {

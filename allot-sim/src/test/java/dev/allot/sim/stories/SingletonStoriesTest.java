@@ -8,13 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
+import dev.allot.gateway.submit.Caller;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
-import dev.allot.shard.model.JobRef;
+import dev.allot.shard.job.Singletons;
+import dev.allot.sim.check.ViewCheck;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs that share a line run one after another, in the order in which they were accepted. */
 class SingletonStoriesTest {
@@ -43,15 +50,64 @@ class SingletonStoriesTest {
     assertThat(turns()).hasSize(40);
   }
 
-  /** Neither sbatch has listed the other's job, so neither waits for it by its id. */
   @Test
-  @ExpectedToFail(value = "each lane has a line of its own", withExceptions = AssertionError.class)
   void norDoThoseThatAreSentAtOnceToDifferentLanes() {
     stage.submit(job(0, 1, 2_000));
     stage.submit(1, TaskRequest.builder("b").job("j1").sleepMs(2_000L).singleton("line").build());
     stage.world.runForMs(6_000);
 
     assertThat(turns()).containsExactly(0, 1);
+  }
+
+  @Test
+  void noTeamHoldsUpAnothersLine() {
+    stage.submit(job(0, 1, 60_000), Caller.ADMIN.narrowedTo(null, "a"));
+    stage.submit(
+        List.of(TaskRequest.builder("b").job("j1").sleepMs(10L).singleton("line").build()),
+        Caller.ADMIN.narrowedTo(null, "b"));
+    stage.world.runForMs(1_000);
+
+    assertThat(PipelineStage.job(stage, "j1").succeeded()).isEqualTo(1);
+  }
+
+  /** The backup has the lines as they were first, and each later shard has more jobs. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRestoreMovesNone(int seed) {
+    Stage original = BackupStoriesTest.original(seed, 6);
+    original.submit(job(0, 1, 20_000));
+    AtomicInteger sent = new AtomicInteger();
+    SimulatedBackup backup =
+        SimulatedBackup.take(
+            original,
+            _ -> {
+              for (int i = 0; i < 4; i++) {
+                original.submit(job(sent.incrementAndGet(), 1, 100));
+              }
+            });
+    var views = new ViewCheck(_ -> {});
+    views.succeed(original.view());
+    Stage restored = BackupStoriesTest.empty(views, seed, 5);
+    backup.restore(restored, () -> {});
+    restored.submit(job(999, 1, 100));
+    restored.world.runForMs(60_000);
+
+    assertThat(turns(restored)).hasSizeGreaterThan(4).isSorted().endsWith(999);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Disasters.Kind.class)
+  @Tag("sweep")
+  void norDoesTheLossOfTheirLine(Disasters.Kind kind) {
+    Stage stage = new Stage(4, Map.of("a", Stage.lane(1)), Stage.peers(16, 4));
+    Runnable goBack = Disasters.prepare(stage, kind, Singletons.HOME);
+    stage.submit(job(0, 8, 200_000));
+    IntStream.range(1, 20).forEach(number -> stage.submit(job(number, 8, 100)));
+    goBack.run();
+    stage.submit(job(20, 1, 100));
+    stage.world.runForMs(450_000);
+
+    assertThat(turns(stage)).isSorted().endsWith(19, 20);
   }
 
   @Test
@@ -92,8 +148,6 @@ class SingletonStoriesTest {
 
   @Test
   void noneIsConfirmedBeforeItHasItsPlace() {
-    var lanes = stage.view().poolConfig().lanes();
-    int home = JobRef.named(requireNonNull(lanes.leaf("a")), "line").homeIn(lanes);
     stage
         .world
         .network()
@@ -101,7 +155,7 @@ class SingletonStoriesTest {
             sent ->
                 sent.body() instanceof CallMessage.Call call
                     && call.request() instanceof Request.Deliver
-                    && call.shard() == home);
+                    && call.shard() == Singletons.HOME);
 
     assertThat(stage.send(job(0, 20, 10)))
         .map(Submission::status)
@@ -131,6 +185,10 @@ class SingletonStoriesTest {
 
   /** The jobs of all runs, in the order of their starts. No two jobs may have overlapped. */
   private List<Integer> turns() {
+    return turns(stage);
+  }
+
+  private static List<Integer> turns(Stage stage) {
     List<Stage.Run> runs = stage.runs(_ -> true);
     for (Stage.Run run : runs) {
       // One that a crash cut short has no end.

@@ -16,7 +16,7 @@ public enum SlurmTag {
   GRES,
   FEATURES,
   DEPENDENCY,
-  /** Only a job that stands in its lane's line of singletons has it. */
+  /** The lane or group in whose line of singletons the job stands, if it does. */
   IN_LINE,
   COMMENT,
   COMMAND,

@@ -1,6 +1,7 @@
 package dev.allot.slurm.submit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
@@ -111,7 +112,7 @@ final class SlurmSubmission {
     boolean singleton =
         SlurmOptions.split(options.value("dependency").orElse("")).contains("singleton");
     if (singleton) {
-      tag(SlurmTag.IN_LINE, "");
+      tag(SlurmTag.IN_LINE, caller.client().scope());
     }
     // With no limit of its own, it is shown with the one at which its lane will stop it.
     SlurmCluster.timeLimitOf(lane, lanes)
@@ -153,7 +154,7 @@ final class SlurmSubmission {
       new DependencyOption(
               options.value("dependency").orElse(""),
               options.has("array"),
-              () -> namesakes(lane),
+              this::namesakes,
               new SlurmJobs(caller.client()))
           .applyTo(task);
       String job = poolName();
@@ -353,7 +354,8 @@ final class SlurmSubmission {
   }
 
   /** The unfinished jobs of its name and user, but for those that are before it in its line. */
-  private List<Long> namesakes(String lane) {
+  private List<Long> namesakes() {
+    String inLine = SlurmTag.IN_LINE.key();
     return new SlurmJobs(caller.client(), List.of(caller.user()))
             .folding(true)
             .inStates(
@@ -361,8 +363,7 @@ final class SlurmSubmission {
                 0,
                 job -> job.name().equals(name) && job.user().equals(caller.user()))
             .stream()
-            .filter(
-                job -> !(job.lane().equals(lane) && job.tags().containsKey(SlurmTag.IN_LINE.key())))
+            .filter(job -> !requireNonNull(tags.get(inLine)).equals(job.tags().get(inLine)))
             .map(SlurmJob::job)
             .distinct()
             .toList();
