@@ -256,7 +256,7 @@ class History:
         stops = ((a.at, b.at) for a, b in itertools.pairwise(marks) if a.kind == "pause")
         return sum(max(0, min(until, ended) - max(since, started)) for since, until in stops)
 
-    def log_agrees(self, task: Json) -> bool:
+    def log_agrees(self, task: Json, unlogged_s: float = 0) -> bool:
         """Whether its peer's log has the times and the mean speed that its result gives."""
         result, (started, ended) = task["result"], span(task)
         stretches = self.logged(task["id"], result["attempt"], started, ended)
@@ -268,7 +268,7 @@ class History:
             slowed_s - paused_s - result.get("slowed_ms", 0) / 1000,
             service_s(stretches) - given_s(task),
         )
-        return all(abs(error_s) <= LOG_SKEW_S * spells + ROUNDING_S for error_s in errors_s)
+        return all(abs(off) <= LOG_SKEW_S * spells + ROUNDING_S + unlogged_s for off in errors_s)
 
     @cached_property
     def _starters(self) -> dict[tuple[str, int], str]:

@@ -1,10 +1,11 @@
 """What is accepted is kept, what is refused never runs, and fewer than three refuse."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 
 from blackbox.history import History
-from blackbox.record import Mark
+from blackbox.record import Call, Mark
 from blackbox.tasks import is_witness
 
 # Until a peer has noticed that it is cut off, it may answer `unknown` in place of `refused`.
@@ -65,11 +66,19 @@ def no_false_not_found(history: History) -> Iterator[str]:
         is_admin = not call.actor.startswith("team")
         if call.status == 404 and call.path.startswith("/v1/tasks/") and is_admin:
             stored = history.stored.get(call.path.split("/")[3])
-            # `output_is_whole` judges whether a witness's output may be gone.
-            if stored and is_witness(stored.request) and "output of attempt" in str(call.reply):
-                continue
-            if stored and stored.call.answered < call.sent:
+            if stored and stored.call.answered < call.sent and not _may_be_gone(history, call):
                 yield f"{history.cite(call)} gave 404, after {history.cite(stored.call)} stored it"
+
+
+def _may_be_gone(history: History, call: Call) -> bool:
+    """Output goes with its peer if its attempt was lost, or if the result has it only there."""
+    named = re.search(r"output of attempt (\d+)", str(call.reply))
+    task = history.finished.get(call.path.split("/")[3])
+    if not (named and task and is_witness(history.request(task))):
+        return False
+    result = task["result"]
+    recorded = task["state"] in ("succeeded", "failed") and result["attempt"] == int(named[1])
+    return not recorded or result.get("long_output", {}).get("place") == "peer"
 
 
 def expiry_is_on_time(history: History) -> Iterator[str]:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 
 from blackbox.checks.overlap import Use, peak
 from blackbox.history import LOG_SKEW_S, ROUNDING_S, History
+from blackbox.record import Effect
 from blackbox.tasks import exit_code_of, is_witness
 
 # How long a signal, or the order to send one, may take.
@@ -72,21 +73,23 @@ def slots_not_exceeded(history: History) -> Iterator[str]:
 
 
 def no_process_outlives(history: History) -> Iterator[str]:
-    """An attempt is silent from its peer's death until a later process logs that it goes on, and,
-    before any fault, after its result."""
-    deaths = history.marks("kill", "exit")
+    """On each of its machines, an attempt is silent from its peer's death until a later process
+    logs that it goes on, and, before any fault, after its result."""
     for start in itertools.chain.from_iterable(history.starts.values()):
-        resumed = [until - LOG_SKEW_S for _, until in history.pauses_of(start.id, start.attempt)]
-        died = [m.at for m in deaths if m.data["host"] == start.host and m.at > start.at]
-        # A kill may take the last lines from the log.
-        resumed += [at - LOG_LAG_S for at in died[1:]]
-        silences = [(at, min((r for r in resumed if r > at), default=math.inf)) for at in died]
-        if task := history.finished.get(start.id):
-            seen = history.seen_finished(task)
-            silences += [] if history.faults_before(seen + KILL_S) else [(seen, math.inf)]
-        life = [e for e in history.lives[start.id, start.attempt] if e.host == start.host]
-        late_s = max(
-            (e.at - since for since, until in silences for e in life if e.at < until), default=0
-        )
-        if late_s > KILL_S:
-            yield f"task {start.id} still ran on {start.host}, {late_s:.1f} s after its end"
+        life = history.lives[start.id, start.attempt]
+        for host in sorted({effect.host for effect in life}):
+            if (late_s := _late_s(history, [e for e in life if e.host == host])) > KILL_S:
+                yield f"task {start.id} still ran on {host}, {late_s:.1f} s after its end"
+
+
+def _late_s(history: History, life: list[Effect]) -> float:
+    first, deaths = life[0], history.marks("kill", "exit")
+    resumed = [until - LOG_SKEW_S for _, until in history.pauses_of(first.id, first.attempt)]
+    died = [m.at for m in deaths if m.data["host"] == first.host and m.at > first.at]
+    # A kill may take the last lines from the log.
+    resumed += [at - LOG_LAG_S for at in died[1:]]
+    silences = [(at, min((r for r in resumed if r > at), default=math.inf)) for at in died]
+    if task := history.finished.get(first.id):
+        seen = history.seen_finished(task)
+        silences += [] if history.faults_before(seen + KILL_S) else [(seen, math.inf)]
+    return max((e.at - since for since, until in silences for e in life if e.at < until), default=0)

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from blackbox.checks.overlap import Use, covered_s, peak, slots_at_starts
 from blackbox.checks.runs import SPEED_ROUNDING
@@ -35,20 +35,22 @@ def speeds_are_reported(history: History) -> Iterator[str]:
     for task in history.runs if history.common_clock else []:
         # A stopped peer cannot log that its tasks are held at their memory ceilings, or its lease.
         held = history.marks("memory") or history.adopted_from(task)
-        unlogged = history.peer_stopped_s(task) and (held or _woke_frozen(history, task))
+        unlogged_s = history.peer_stopped_s(task) if held or _woke_frozen(history, task) else 0
         alive = task["result"]["peer"] in history.last_members
-        if alive and not unlogged and not history.log_agrees(task):
+        if alive and not history.log_agrees(task, unlogged_s):
             logged = history.logged(task["id"], task["result"]["attempt"], *span(task))
             slowed_s = sum(b - a for a, b, speed in logged if speed < 1)
             yield f"logged as slowed {slowed_s:.3f} s, and given {service_s(logged):.3f} s: {task}"
 
 
-def _unseen_beside(history: History, task: Json) -> list[tuple[float, float]]:
+def _unseen_beside(
+    history: History, task: Json, others: Iterable[Json]
+) -> list[tuple[float, float]]:
     """When its peer had a witness that no result places there: a rank, or a lost attempt."""
     host = history.peer_hosts.get(task["result"]["peer"])
     return [
         (run["started_at_ms"] / 1000 - NEWS_S, end_ms / 1000 + NEWS_S)
-        for other in history.finished.values()
+        for other in others
         if is_witness(request := history.request(other))
         for run in other.get("earlier_attempts", []) + [other["result"]] * ("machines" in request)
         if "started_at_ms" in run and host in run.get("host", "").split(",")
@@ -65,7 +67,9 @@ def _beside_resumed_s(history: History, task: Json) -> float:
         for pause in history.pauses
         if pause.peer == peer and pause.until is not None and pause.id in ends
     ]
-    return covered_s(resumed + _unseen_beside(history, task), *span(task))
+    return covered_s(
+        resumed + _unseen_beside(history, task, history.finished.values()), *span(task)
+    )
 
 
 def slowing_names_its_cause(history: History) -> Iterator[str]:
@@ -175,12 +179,16 @@ def sure_share_is_never_slowed(history: History) -> Iterator[str]:
 
 def _bound_lenders(history: History, task: Json) -> list[tuple[float, float]]:
     """When other lanes ran tasks on its peer that are wide, or that fit only some peers."""
-    return _unseen_beside(history, task) + [
-        span(other)
+    bound = [
+        other
         for other in history.finished.values()
+        if history.slots(other) > 1 or {"needs", "devices"} & set(history.request(other))
+    ]
+    return _unseen_beside(history, task, bound) + [
+        span(other)
+        for other in bound
         if "started_at_ms" in other["result"]
         if other["result"]["peer"] == task["result"]["peer"] and other["lane"] != task["lane"]
-        if history.slots(other) > 1 or {"needs", "devices"} & set(history.request(other))
     ]
 
 

@@ -2,10 +2,11 @@
 
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 
-from blackbox.history import History, span, suspended_ms
-from blackbox.record import Pause
+from blackbox.history import LOG_SKEW_S, History, span, suspended_ms
+from blackbox.record import Call, Json, Pause
 
 LONGEST_PAUSE_S = 60.0
 # How long a freeze may take to reach a process that waits for a CPU.
@@ -57,17 +58,24 @@ def nothing_is_stopped_for_a_share(history: History) -> Iterator[str]:
         return  # Until their first restart the peers run a release that made no such promise.
     troubles = history.faults_before(math.inf) + history.marks("fill")
     calm_until = min((mark.at for mark in troubles), default=math.inf)
-    excused = set()
+    excused: dict[str, list[Pause]] = defaultdict(list)
     for pause in history.pauses:
         if _awaits_the_store(history, pause) or _follows_its_command(history, pause):
-            excused.add(pause.id)
+            excused[pause.id].append(pause)
         elif pause.since < calm_until:
             yield f"task {pause.id} was suspended at {history.when(pause.since)}"
     for sighting in history.all_sightings:
-        task = sighting.task
+        task, call = sighting.task, sighting.call
         stopped = suspended_ms(task) if "result" in task else task.get("suspended")
-        if stopped and sighting.call.answered < calm_until and task["id"] not in excused:
-            yield f"{history.cite(sighting.call)} shows a suspension: {task}"
+        shown = any(_shows(call, task, pause) for pause in excused[task["id"]])
+        if stopped and call.answered < calm_until and not shown:
+            yield f"{history.cite(call)} shows a suspension: {task}"
+
+
+def _shows(call: Call, task: Json, pause: Pause) -> bool:
+    """A result keeps a pause for good, which `speeds_are_reported` compares with the log."""
+    lasts = "result" in task or call.sent < (pause.until or math.inf) + STALL_S
+    return lasts and pause.since - LOG_SKEW_S < call.answered
 
 
 def nothing_is_stopped_in_secret(history: History) -> Iterator[str]:

@@ -54,6 +54,15 @@ def kept_task_runs_before_its_adoption(s: Sample) -> None:
     s.events.append(Pause("t2", 1, "p2", 10, 14))
 
 
+@breaks("no_process_outlives")
+def rank_outlives_its_peer(s: Sample) -> None:
+    s.effect("start", 2, 1, "peer1", 8)
+    s.effect("beat", 2, 1, "peer2", 9)
+    s.mark("kill", 10, host="peer2")
+    s.effect("beat", 2, 1, "peer2", 12.5)
+    s.run(2, "a", 51, 52, attempt=2)
+
+
 def _reuse_expired_key(s: Sample) -> None:
     """The peer that ran task 1 is killed, and then runs a new task under the same key."""
     s.age(9)

@@ -4,6 +4,7 @@ from blackbox.record import Json, Pause
 from blackbox.tree import with_settings
 from tests.planted import allowed, breaks
 from tests.sample import TREE, Sample, unfinished
+from tests.stories.witnesses import witness
 
 
 def _call_loan(s: Sample, speed: float = 0.5, **options: Json) -> Json:
@@ -138,6 +139,13 @@ def lender_suspended_for_a_borrower(s: Sample) -> None:
 @breaks("borrowers_keep_a_tenth")
 def starved_though_its_lane_can_pay(s: Sample) -> None:
     _call_loan(s, speed=0.05)
+
+
+@breaks("borrowers_keep_a_tenth")
+def starved_beside_the_lost_attempt_of_a_plain_task(s: Sample) -> None:
+    _call_loan(s, speed=0.05)
+    lost = {"attempt": 1, "host": "peer1", "started_at_ms": 5_000, "ended_at_ms": 40_000}
+    witness(s, 9, 51, 53, attempt=2)["earlier_attempts"] = [lost]
 
 
 def _starve_beside_wide_lender(s: Sample, lender_until: float) -> None:

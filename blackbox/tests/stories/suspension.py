@@ -43,6 +43,13 @@ def pause_that_nobody_logged(s: Sample) -> None:
     s.task["result"]["suspended_ms"] = 500
 
 
+@breaks("speeds_are_reported")
+def pause_far_longer_than_its_peer_was_stopped(s: Sample) -> None:
+    _borrower(s)["result"]["suspended_ms"] = 1000
+    s.mark("pause", 11, host="peer1")
+    s.mark("resume", 12, host="peer1")
+
+
 @allowed
 def kill_cuts_the_log_in_a_pause(s: Sample) -> None:
     s.mark("memory", 0, host="peer2", mb=1024)
@@ -132,6 +139,12 @@ def result_held_back_after_a_signal_ended_it(s: Sample) -> None:
     task = s.run(2, "a", 10, 12, exit_code=137)
     s.events.append(Pause(task["id"], 1, "p1", 12.01, 13))
     s.call(12.05, "GET /v1/tasks/t2", unfinished(task, "running", 1) | {"suspended": True})
+
+
+@breaks("nothing_is_stopped_for_a_share")
+def shown_as_stopped_long_before_its_result_was_held_back(s: Sample) -> None:
+    result_held_back_after_a_signal_ended_it(s)
+    s.call(11, "GET /v1/tasks/t2", unfinished(s.feed[-1], "running", 1) | {"suspended": True})
 
 
 @breaks("no_suspend_is_kept")

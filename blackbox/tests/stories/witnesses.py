@@ -148,6 +148,22 @@ def stored_output_is_gone(s: Sample) -> None:
     s.fail(12, "GET /v1/tasks/t2/output", 503, actor="fetcher")
 
 
+def _output_is_gone(s: Sample, attempt: int) -> None:
+    next_attempt_follows_a_frozen_one(s)
+    error = {"code": "not_found", "message": f"the output of attempt {attempt} is gone"}
+    s.call(54, "GET /v1/tasks/t2/output", {"error": error}, status=404)
+
+
+@allowed
+def lost_attempts_output_is_gone(s: Sample) -> None:
+    _output_is_gone(s, 1)
+
+
+@breaks("no_false_not_found")
+def recorded_attempts_output_is_gone(s: Sample) -> None:
+    _output_is_gone(s, 2)
+
+
 def _collect(s: Sample, text: bytes) -> None:
     witness(s, 2, 10, 11)["result"]["files"] = "d"
     s.call(
