@@ -28,6 +28,7 @@ public final class Layout {
   private final List<History.Weights> reweights;
   private final int[] kindOfStream;
   private final int[] width;
+  private final int[] machines;
   private final int[][] kindsOfLane;
 
   public Layout(
@@ -50,6 +51,11 @@ public final class Layout {
     groups = liveness.stream().map(History.Liveness::group).distinct().toList();
     leaves = kinds.stream().mapToInt(TaskKind::lane).distinct().sorted().toArray();
     width = kinds.stream().mapToInt(kind -> leastWidth(kind.needs())).toArray();
+    machines = new int[kinds.size()];
+    for (int stream = 0; stream < kindOfStream.length; stream++) {
+      int count = workload.streams().get(stream).machinesOrDefault();
+      machines[kindOf(stream)] = Math.max(machines[kindOf(stream)], count);
+    }
     kindsOfLane = new int[tree.size()][];
     Arrays.setAll(
         kindsOfLane,
@@ -98,11 +104,11 @@ public final class Layout {
 
   /** The most that a task of the kind runs on. */
   public int machines(int kind) {
-    return IntStream.range(0, kindOfStream.length)
-        .filter(stream -> kindOf(stream) == kind)
-        .map(stream -> workload.streams().get(stream).machinesOrDefault())
-        .max()
-        .orElse(1);
+    return machines[kind];
+  }
+
+  public boolean hasGangs(int lane) {
+    return Arrays.stream(kindsOfLane[lane]).anyMatch(kind -> machines[kind] > 1);
   }
 
   /** One task's end may not make room for a task of the kind. */

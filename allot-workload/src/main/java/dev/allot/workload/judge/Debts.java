@@ -39,10 +39,7 @@ final class Debts {
       surelyOwedSlotSeconds[lane] =
           Math.max(
               0, surelyOwedSlotSeconds[lane] + uncalled * pool.excess(lane) - pool.shortfall(lane));
-      dues[lane] =
-          pool.demand[lane] > pool.due[lane] + PoolSnapshot.TRACE
-              ? pool.due[lane]
-              : Double.POSITIVE_INFINITY;
+      dues[lane] = pool.backlogged(lane) ? pool.due[lane] : Double.POSITIVE_INFINITY;
     }
     duesInBacklog.addLast(dues);
     if (duesInBacklog.size() > LATELY_SECONDS) {

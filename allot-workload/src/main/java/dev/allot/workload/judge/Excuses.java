@@ -25,6 +25,9 @@ final class Excuses {
   /** Where both lanes are short, their parts of their dues must differ by this to pass one over. */
   static final double CLEARLY_BETTER_OFF = 0.25;
 
+  /** Of its due, which is 5% of ten minutes. */
+  private static final double GANGS_LEAD_S = 30;
+
   private final Layout layout;
   private final Snapshots snapshots;
   private final Debts debts;
@@ -67,7 +70,7 @@ final class Excuses {
 
   /** In slot-seconds. */
   double of(int lane, Span span) {
-    return byLane.get(lane).over(span);
+    return Math.max(0, byLane.get(lane).over(span));
   }
 
   /** The part of that from while its tasks were overdue, and earlier ones were in their way. */
@@ -86,12 +89,14 @@ final class Excuses {
   }
 
   void take(PoolSnapshot pool) {
+    double[] dues = pool.due.clone();
+    double[] leftToGangs = leaveToGangs(pool);
     double[] thresholds = new double[lead.length];
     Arrays.setAll(thresholds, lane -> threshold(pool, lane));
     passedOverFrom.add(thresholds);
     for (Occupant run : pool.started) {
       // A lane whose tasks are never slowed borrows by its operator's choice.
-      run.lentToDebtor =
+      run.lentToDebtor |=
           run.profile.needs().slowable()
               && isFree(run.kind)
               && run.heldAtStart >= debts.creditLimit(pool, run.lane);
@@ -112,12 +117,48 @@ final class Excuses {
       } else if (excused > PoolSnapshot.TRACE && predecessorsRun(pool, lane)) {
         onWaking.get(lane).add(pool.second, excused);
       }
-      excused = Math.max(excused, rounding(pool, lane));
+      pool.due[lane] = dues[lane];
+      excused = Math.max(excused + Math.max(0, leftToGangs[lane]), rounding(pool, lane));
       excused = Math.max(excused, debts.repay(pool, lane));
-      byLane.get(lane).add(pool.second, excused);
+      byLane.get(lane).add(pool.second, excused + Math.min(0, leftToGangs[lane]));
       lead[lane] += pool.got[lane] - pool.due[lane];
     }
     debts.take(pool, heldUp);
+  }
+
+  /**
+   * Takes what gangs hold or gather beyond their dues off those of the other backlogs, in equal
+   * parts, and adds what they leave. Answers by how much that changes each excuse. A gang that
+   * starts before its lane has given back its last lead is a loan to a debtor.
+   */
+  private double[] leaveToGangs(PoolSnapshot pool) {
+    double taken = 0;
+    double backlogs = 0;
+    for (int lane : layout.leaves) {
+      lead[lane] = layout.hasGangs(lane) && pool.demand[lane] == 0 ? 0 : lead[lane];
+      taken += layout.hasGangs(lane) ? pool.got[lane] - pool.due[lane] : 0;
+      backlogs += !layout.hasGangs(lane) && pool.backlogged(lane) ? pool.due[lane] : 0;
+    }
+    for (Occupant run : pool.started) {
+      run.lentToDebtor =
+          layout.machines(run.kind) > 1 && lead[run.lane] > GANGS_LEAD_S * pool.due[run.lane];
+    }
+    for (PeerState site : pool.sites) {
+      taken += pool.gatheringForGangs.contains(site.address()) ? site.idle() : 0;
+      for (Occupant run : site.runs()) {
+        taken -= run.lentToDebtor && layout.machines(run.kind) > 1 ? run.slots : 0;
+      }
+    }
+    double[] left = new double[lead.length];
+    for (int lane : layout.leaves) {
+      if (taken != 0 && !layout.hasGangs(lane) && pool.backlogged(lane)) {
+        double part = pool.due[lane] * Math.min(1, taken / backlogs);
+        part = Math.max(part, pool.due[lane] - pool.demand[lane]);
+        left[lane] = Math.min(part, pool.shortfall(lane));
+        pool.due[lane] -= part;
+      }
+    }
+    return left;
   }
 
   /** Lanes that have work from the very start have no predecessors. */
@@ -225,9 +266,7 @@ final class Excuses {
   /** A lane that asks for no more than its due has tasks on their way in, which nobody holds up. */
   private int tasksWanting(PoolSnapshot pool, int kind) {
     int lane = layout.kinds.get(kind).lane();
-    return pool.demand[lane] > pool.due[lane] + PoolSnapshot.TRACE
-        ? pool.waiting[kind]
-        : pool.overdue[kind];
+    return pool.backlogged(lane) ? pool.waiting[kind] : pool.overdue[kind];
   }
 
   private boolean isFree(int kind) {

@@ -130,7 +130,7 @@ final class Fairness {
             .anyMatch(span -> span.fromMicros() / 1_000_000 == window.fromMicros() / 1_000_000)) {
       check.checkAtFinish(lanes, ideal.figures(), idealOnOtherDraws());
     }
-    idle.check(layout.workload.hasGangs() ? List.of() : windows, findings, margin);
+    idle.check(windows, findings, margin);
     sureShares.check(findings);
     permits.check(findings);
 

@@ -96,7 +96,7 @@ final class Headroom {
       return;
     }
     boolean keptForWider =
-        pool.gathering.contains(site.address())
+        (pool.backlogged(lane) ? pool.gathers(site) : pool.gathering.contains(site.address()))
             && needs.widthOn(site.group()) <= Math.max(1, site.idle());
     double slots = keptForWider ? 0 : site.idle();
     idle += slots;

@@ -143,7 +143,7 @@ public final class Judge {
     Fairness.Verdicts shares = fairness.judge(runs, findings);
     if (workload.hasGangs()) {
       notes.add(
-          "lanes with tasks on several machines, and idle slots, are measured but not judged, as such tasks meet their shares only over hours; the ideal gives each of them one machine");
+          "lanes with tasks on several machines are measured but not judged, as such tasks meet their shares only over hours; the ideal gives each of them one machine");
     }
     if (shares.windows().judgedWindows() == 0) {
       notes.add(

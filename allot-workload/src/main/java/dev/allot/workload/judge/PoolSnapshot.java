@@ -43,6 +43,8 @@ final class PoolSnapshot {
   /** The addresses of the peers whose idle slots gather for a wide task. */
   final Set<String> gathering = new HashSet<>();
 
+  final Set<String> gatheringForGangs = new HashSet<>();
+
   private final double[] heldConfined;
 
   /**
@@ -71,7 +73,8 @@ final class PoolSnapshot {
     held = new double[nodes];
     heldConfined = new double[nodes];
     double[] kindDemand = new double[waiting.length];
-    Arrays.setAll(kindDemand, kind -> (double) waiting[kind] * layout.width(kind));
+    Arrays.setAll(
+        kindDemand, kind -> (double) waiting[kind] * layout.width(kind) * layout.machines(kind));
     runs.forEach(run -> kindDemand[run.kind] += run.slots);
     for (int kind = 0; kind < kindDemand.length; kind++) {
       demand[layout.kinds.get(kind).lane()] += kindDemand[kind];
@@ -107,6 +110,14 @@ final class PoolSnapshot {
     for (int capped : layout.tree.cappedOver(run.lane)) {
       held[capped] += capped == run.lane ? 0 : run.slots;
     }
+  }
+
+  boolean gathers(PeerState site) {
+    return gathering.contains(site.address()) || gatheringForGangs.contains(site.address());
+  }
+
+  boolean backlogged(int lane) {
+    return demand[lane] > due[lane] + TRACE;
   }
 
   double shortfall(int lane) {

@@ -64,6 +64,25 @@ class FairnessTest {
     assertThat(scene.broken().contains(OFF)).isEqualTo(fails);
   }
 
+  /** The gang waits for all three peers. The other two lanes must lose alike, as they can. */
+  @ParameterizedTest
+  @CsvSource({"00, 11, false", "0, 011, true"})
+  void aGangThatGathersExcusesOnlyEachLanesPart(String first, String second, boolean fails) {
+    Scene scene = new Scene("", "", "", "'machines': 3, 'slots': 4");
+    IntStream.range(0, 3).forEach(stream -> scene.backlog(stream, 0, END));
+    scene.runs(0, first, 0, END, 10).runs(1, second, 0, END, 10);
+
+    assertThat(scene.broken().contains(OFF)).isEqualTo(fails);
+  }
+
+  @Test
+  void itDoesNotExcuseTheWaitOfALaneWithinItsShare() {
+    Scene scene = new Scene("", "", "'machines': 3, 'slots': 4").backlog(1, 0, END);
+    scene.runAfterWaiting(0, "0", 300, 400, 401);
+
+    assertThat(scene.broken()).contains(OFF);
+  }
+
   @Test
   void aPoolThatIdlesInTheRightRatioFails() {
     Scene scene = twoLanes("", "", "", 0).runs(0, "012", 0, END, 10).runs(1, "012", 0, END, 10);
