@@ -31,8 +31,8 @@ final class Evictor {
   /** So many times the slot-time that the tasks would go without. */
   private static final double MOST_LOST_FOR_A_WAIT = 4;
 
-  /** A peer is busy as it stops its runs, and its price may miss a few rounds. */
-  private static final long SILENCE_MS = 2_000;
+  /** A peer is busy as it stops its runs, and no price is asked while the task's shard stalls. */
+  private static final long SILENCE_MS = 5_000;
 
   /** Dues are not exact, so a task that is over by this part of itself is still within one. */
   private static final double NEARLY = 0.05;
@@ -169,6 +169,15 @@ final class Evictor {
       steps.forEach(
           step -> mail.tell(step.plan().peer.id(), new WorkerMessage.Evict(step.victims(), bid)));
     }
+  }
+
+  /** They stay reserved even if no task could start now, as a shard that stalls tells of none. */
+  List<PeerId> clearedFor(ShapeQueue queue) {
+    return cleared.entrySet().stream()
+        .filter(each -> each.getValue().queue == queue)
+        .filter(_ -> order.tally.sum(PartReport::waitingTasks) > 0)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Call it when a task is granted that peer's room. */

@@ -52,8 +52,6 @@ class LostSharesStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "N75: a shard whose log stalls reports no tasks, so its lane ends its reservations")
   void clearedMachinesWaitForAShardWhoseDisksStall() {
     Map<String, Lanes.Node> lanes = Map.of("batch", lane(1).withPreemptible(true), "web", lane(3));
     Stage stage = new Stage(4, lanes, peers(4, 8, "gpu"));
