@@ -149,13 +149,13 @@ public final class Scarcity {
       return false;
     }
 
-    /** Whether all of this peer's slots are due to tasks that have fewer peers to choose from. */
+    /** Whether it would take slots there that are due to tasks with fewer peers to choose from. */
     public boolean excludes(Shape shape, int place) {
       for (Limit limit : reached) {
         Resource resource = limit.resource;
         if (place >= 0
             && resource.device == null
-            && resource.slots.hasAllAt(place)
+            && resource.slots.crowdsOut(place, shape.slotsOn(ring.at(place)))
             && cost(shape, resource) == 0) {
           return true;
         }

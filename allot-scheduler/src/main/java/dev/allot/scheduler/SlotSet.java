@@ -53,8 +53,11 @@ public record SlotSet(BitSet places, Map<Packing, BitSet> uneven) {
     return uneven.isEmpty();
   }
 
-  public boolean hasAllAt(int place) {
-    return places.get(place) && uneven.values().stream().noneMatch(at -> at.get(place));
+  /** Whether it has that peer, and leaves fewer than so many of its slots over. */
+  public boolean crowdsOut(int place, int slots) {
+    return places.get(place)
+        && uneven.entrySet().stream()
+            .noneMatch(each -> each.getValue().get(place) && each.getKey().leftOver() >= slots);
   }
 
   public boolean hasPlacesOf(SlotSet other) {

@@ -19,7 +19,7 @@ class SlotSetTest {
     SlotSet both = setOf(ring, one).union(setOf(ring, other));
 
     assertThat(both.count(ring)).isEqualTo(2L * filled);
-    assertThat(both.hasAllAt(0)).isEqualTo(filled == slots);
+    assertThat(both.crowdsOut(0, 1)).isEqualTo(filled == slots);
     assertThat(setOf(ring, one).within(both)).isTrue();
     assertThat(setOf(ring, other).within(both)).isTrue();
   }

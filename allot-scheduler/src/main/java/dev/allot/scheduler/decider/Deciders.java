@@ -369,11 +369,15 @@ public final class Deciders {
         : whole;
   }
 
-  /** A wide task's room is offered again in a moment, by when its lane may have sent the next. */
-  private static boolean mayBreakUp(Bid bid, Offer.Terms terms) {
+  /**
+   * A wide task's room is offered again in a moment, by when its lane may have sent the next. A
+   * backlog has that already, and would so keep all that it had borrowed from other borrowers.
+   */
+  private boolean mayBreakUp(Bid bid, Offer.Terms terms) {
     return terms.keptSlots() == 0
         || bid.blocked()
-        || (bid.width() >= terms.keptSlots() && (bid.owed() || bid.lane() == terms.freedBy()));
+        || (bid.width() >= terms.keptSlots()
+            && (bid.owed() || bid.lane() == terms.freedBy() || pool.backlogged(terms.freedBy())));
   }
 
   private static boolean fits(Bid bid, Offer offer, Member worker) {

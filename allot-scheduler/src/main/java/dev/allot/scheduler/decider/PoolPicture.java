@@ -428,7 +428,7 @@ public final class PoolPicture implements LaneReadings {
     return evictable != null && !evictable.mayOverdraw();
   }
 
-  /** Whether the peer is due wholly to other tasks, which wait for room there or soon may. */
+  /** Whether it would take room that is due to other tasks, which wait there or soon may. */
   boolean keptFrom(Bid bid, int place, long idleMs) {
     return place >= 0
         && (awaited.get(place) || (!bid.modest() && idleMs < NEWS_MS))
