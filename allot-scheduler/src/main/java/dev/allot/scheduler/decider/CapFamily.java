@@ -1,6 +1,8 @@
 package dev.allot.scheduler.decider;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.allot.lane.Lane;
 import dev.allot.task.Bid;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ final class CapFamily {
   private final Map<Integer, Long> claimedByLane = new HashMap<>();
 
   private final Map<Integer, Long> claimedInCap = new HashMap<>();
+  private final Multiset<Integer> briefByLane = HashMultiset.create();
   private List<Decider> contenders = members;
 
   private final PoolPicture pool;
@@ -34,6 +37,7 @@ final class CapFamily {
   }
 
   void counted(FairOrder order) {
+    briefByLane.setCount(order.lane, (int) order.tally.briefSlots(_ -> true));
     long more = order.claimedSlots() - claimedByLane.getOrDefault(order.lane, 0L);
     if (more != 0 && pool.settings(order.lane).capped()) {
       claimedByLane.put(order.lane, order.claimedSlots());
@@ -63,11 +67,9 @@ final class CapFamily {
     return room;
   }
 
-  /** Those of the claimed slots that brief tasks will soon give back for such a task. */
-  long backfilled(ShapeQueue waiting) {
-    return contenders.stream()
-        .mapToLong(each -> each.order.tally.briefSlots(queue -> queue != waiting))
-        .sum();
+  /** Those of the claimed slots that brief tasks will soon give back. */
+  long briefSlots() {
+    return briefByLane.size();
   }
 
   /** The greatest lag of the lanes whose waiting tasks are all narrow. */
@@ -108,10 +110,10 @@ final class CapFamily {
   long room(FairOrder order, ShapeQueue queue, float deadlineMs) {
     long room = Long.MAX_VALUE;
     for (Lane capped : pool.tree().capsOn(order.lane)) {
-      long left = left(capped) - order.keptInCaps(deadlineMs, queue);
+      long left = left(capped) - order.keptInCaps(deadlineMs, order, queue);
       for (Decider each : contenders) {
         if (left > 0 && each.order != order && under(each.order, capped)) {
-          left -= each.order.keptInCaps(deadlineMs, queue);
+          left -= each.order.keptInCaps(deadlineMs, order, queue);
         }
       }
       room = Math.min(room, left);

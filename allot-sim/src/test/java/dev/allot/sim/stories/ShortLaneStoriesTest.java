@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plain cases of what left lanes short in the share swarm. */
 class ShortLaneStoriesTest {
@@ -50,7 +49,6 @@ class ShortLaneStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("N63: letting them in starved the wide task")
   void briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd() {
     Stage stage = capped(4, Map.of("long", lane(1), "wide", lane(4), "web", lane(2)));
     stage.submit(1, sleep("g/long", 100_000));
@@ -63,6 +61,60 @@ class ShortLaneStoriesTest {
     assertThat(stage.slotsUsed(30_000, "g/web")).isGreaterThan(1);
     stage.world.runForMs(35_000);
     assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void longTasksOfEverNewSizesDoNotKeepAWideOneFromTheirCap() {
+    Stage stage = capped(4, Map.of("a", lane(1), "b", lane(1), "c", lane(1), "wide", lane(9)));
+    for (int size = 1; size <= 30; size++) {
+      String lane = "g/" + "abc".charAt(size % 3);
+      stage.submit(1, sleep(lane, 15_000 + 700L * size).toBuilder().memoryMb(size).build());
+    }
+    stage.world.runForMs(5_000);
+    List<String> wide = stage.submit(1, sleep("g/wide", 1_000, 0, 4));
+    stage.world.runForMs(35_000);
+
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aLaneOfMixedWidthsDoesNotShutItsSiblingOutOfTheirCap() {
+    Stage stage = capped(2, Map.of("mixed", lane(1), "plain", lane(1)));
+    stage.submit(50, sleep("g/plain", 40_000));
+    stage.submit(20, sleep("g/mixed", 190_000));
+    List<String> wide = stage.submit(9, sleep("g/mixed", 60_000, 0, 2));
+    stage.world.runForMs(900_000);
+
+    assertThat(stage.slotsUsed(900_000, "g/plain")).as("due 1").isGreaterThan(0.65);
+    assertThat(stage.states(wide)).contains(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void aTaskThatFitsElsewhereLeavesTheOnlyLargePeerToWiderOnes() {
+    Map<String, Lanes.Node> lanes = Map.of("wide", lane(1), "rigid", lane(2).withSuspend(false));
+    Stage stage = new Stage(1, lanes, peers(4, 4), peers(1, 8));
+    stage.submit(100, sleep("wide", 18_000, 0, 6));
+    stage.world.runForMs(2_000);
+    stage.submit(100, sleep("rigid", 50_000, 0, 4));
+    stage.world.runForMs(200_000);
+
+    assertThat(stage.slotsUsed(180_000, "wide")).isGreaterThan(0.95 * 6);
+  }
+
+  /** The third lane gives back the lead of its first task, so both borrow. */
+  @Test
+  void lanesOfWideTasksShareWhatTheyBorrow() {
+    Map<String, Lanes.Node> lanes = Map.of("a", lane(1), "b", lane(1), "gang", lane(1));
+    Stage stage = new Stage(1, lanes, peers(6, 8, "gpu"));
+    stage.submit(5, sleep("gang", 100_000, 0, 8).toBuilder().machines(6).build());
+    stage.world.runForMs(1_000);
+    stage.submit(300, sleep("a", 10_000, 0, 2, "gpu"));
+    stage.world.runForMs(105_000);
+    stage.submit(300, sleep("b", 10_000, 0, 2, "gpu"));
+    stage.world.runForMs(80_000);
+
+    assertThat(stage.slotsUsed(50_000, "a"))
+        .isCloseTo(stage.slotsUsed(50_000, "b"), withinPercentage(10));
   }
 
   @Test
