@@ -103,6 +103,7 @@ final class Scheduling {
   void follow(View view) {
     Router router = peer.router();
     pool.setPaused(view.poolConfig().awaitsResume());
+    pool.setLevel(view.level());
     pool.setLinked(view.large() ? router::reachesDirectly : null);
     // A ring costs milliseconds in a fleet, and a takeover opens shard after shard in one view.
     boolean same = view.roster().equals(roster) && view.slowPeers().equals(slowPeers);

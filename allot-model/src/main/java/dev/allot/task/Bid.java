@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param usualMs how long such tasks have lately taken; 0 if none has ended
  * @param peakMb the most memory that they have lately held; 0 if that is not known
  * @param sinceMs only for a gang: the date from which it has waited for its turn
+ * @param clearsInMs only for a gang: a guess at when the last of its peers will be clear
  */
 public record Bid(
     int lane,
@@ -32,7 +33,8 @@ public record Bid(
     boolean blocked,
     long usualMs,
     long peakMb,
-    @Since(7) @Nullable Long sinceMs) {
+    @Since(7) @Nullable Long sinceMs,
+    @Since(8) @Nullable Long clearsInMs) {
 
   /** The deadlines of modest lanes, of owed ones and of borrowers lie this far apart. */
   public static final float CLASS_MS = 1e7f;
@@ -56,7 +58,7 @@ public record Bid(
 
   /** For a task that a shard starts within its budget. */
   public static Bid unasked(int lane, Shape shape, boolean guaranteed, long usualMs) {
-    return new Bid(lane, shape, 0, 0, 0, 1, 1, guaranteed, false, usualMs, 0, null);
+    return new Bid(lane, shape, 0, 0, 0, 1, 1, guaranteed, false, usualMs, 0, null, null);
   }
 
   /**
@@ -111,7 +113,8 @@ public record Bid(
         true,
         usualMs,
         peakMb,
-        sinceMs);
+        sinceMs,
+        clearsInMs);
   }
 
   /** Whether its tasks will surely be out of the way soon. */

@@ -1,5 +1,7 @@
 package dev.allot.task;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.Since;
 import dev.allot.view.Member;
 import java.util.List;
@@ -49,6 +51,12 @@ public record Occupancy(
     /** Where tasks take longer on average, some take many times as long. */
     private static final long BACKFILLS_MS = 4_000;
 
+    /**
+     * A gang risks a modest lane's long task while it has this part of its wait still ahead. The
+     * bar so rises, and such tasks cannot keep it out for ever.
+     */
+    private static final double RISKED_PART = 0.25;
+
     /** Other tasks may backfill the room if they will make way, or should end in time. */
     public boolean admits(Bid other, long limitMb) {
       boolean leavesSlots =
@@ -56,11 +64,18 @@ public record Occupancy(
               && (!other.guaranteed()
                   || (other.width() <= spareSlots && other.shape().devices().isEmpty()));
       long lengthMs = other.usualMs();
+      long gangWaitsMs = requireNonNullElse(bid.clearsInMs(), 0L);
       return isFor(other)
           || (leavesSlots
               && limitMb <= spareMb
               && (bid.standsBy() || bid.shape().isGang() || (other.owed() && clearsInMs != 0)))
-          || (backfills && lengthMs > 0 && lengthMs < BACKFILLS_MS && 2 * lengthMs < clearsInMs);
+          || (backfills
+              && lengthMs > 0
+              && lengthMs < BACKFILLS_MS
+              && 2 * lengthMs < Math.max(clearsInMs, gangWaitsMs))
+          || (other.modest()
+              && !other.shape().isGang()
+              && Math.max(2.0 * lengthMs, RISKED_PART * bid.gatheringMs()) < gangWaitsMs);
     }
 
     /** Whether such a task takes nothing that the bid needs. */

@@ -16,6 +16,18 @@ class BidTest {
 
   private static Bid bid(int lane, int width, float deadlineMs, float gatheringMs, float starved) {
     return new Bid(
-        lane, Shape.PLAIN, deadlineMs, gatheringMs, starved, width, width, false, true, 0, 0, null);
+        lane,
+        Shape.PLAIN,
+        deadlineMs,
+        gatheringMs,
+        starved,
+        width,
+        width,
+        false,
+        true,
+        0,
+        0,
+        null,
+        null);
   }
 }

@@ -33,6 +33,7 @@ record RoomForecast(long clearsInMs, long riskedMs) {
   static RoomForecast of(
       Collection<Tenant> tasks,
       Set<Tenant> overlooked,
+      long waitedMs,
       Prospect awaited,
       int slots,
       long memoryMb,
@@ -46,7 +47,6 @@ record RoomForecast(long clearsInMs, long riskedMs) {
       lackingMb += countedMb.applyAsLong(task);
       lackingSlots += task.slotsKeptFrom(awaited);
       if (!task.alike(awaited)) {
-        long waitedMs = (long) awaited.bid().gatheringMs();
         leaving.add(new Leaving(task, overlooked.contains(task) ? 0 : leftMs(task, waitedMs)));
       }
     }

@@ -81,6 +81,9 @@ final class Gathering {
   /** Tasks that came before its reservations are in its way, so it gains nothing by impatience. */
   boolean awaitsEarlierTasks;
 
+  /** Tasks that end sooner may use its other peers, at no cost to it. */
+  long clearsInMs;
+
   private final ShapeQueue queue;
   private final Set<PeerId> unanswered = new HashSet<>();
   private final List<Quote> quotes = new ArrayList<>();
@@ -255,6 +258,12 @@ final class Gathering {
     List<Quote> blocked = chosen.stream().filter(quote -> !isClear(quote)).toList();
     boolean clear = !chosen.isEmpty() && blocked.isEmpty();
     awaitsEarlierTasks = blocked.stream().anyMatch(quote -> quote.price().clearsInMs() != 0);
+    clearsInMs =
+        blocked.stream()
+            .map(quote -> quote.price().occupancy().reserved())
+            .mapToLong(reserved -> reserved == null ? 0 : reserved.clearsInMs())
+            .max()
+            .orElse(0);
     boolean best =
         clear && chosen.stream().map(quote -> quote.peer().zone()).distinct().count() == 1;
     if ((grantsOnTheirWay && !best) || (chosen.isEmpty() && !looksAround)) {

@@ -50,6 +50,7 @@ public final class PoolPicture implements LaneReadings {
   private @Nullable LaneSettings[] settings = {};
   private @Nullable SureShares sureOfAll;
   private boolean paused;
+  private int level;
   private @Nullable Predicate<PeerId> linked;
 
   /** The scarce peers that some lane needs, and finds no room on. */
@@ -87,6 +88,14 @@ public final class PoolPicture implements LaneReadings {
     deciders = new DeciderRing(tree, List.of());
     settings = new LaneSettings[tree.size()];
     divide();
+  }
+
+  public void setLevel(int ofPool) {
+    level = ofPool;
+  }
+
+  public int level() {
+    return level;
   }
 
   /** Pauses every lane, or ends that. */

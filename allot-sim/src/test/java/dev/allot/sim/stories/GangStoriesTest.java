@@ -458,7 +458,6 @@ class GangStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("no task passes it while it waits for those that passed it before")
   void suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay() {
     stage.submit(1, sleep("c", 100_000).toBuilder().suspend(false).build());
     stage.world.runForMs(1_000);
@@ -471,6 +470,19 @@ class GangStoriesTest {
     stage.world.runForMs(30_000);
 
     assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
+  void norCanItsTasksThatNobodyHasTimed() {
+    stage.submit(1, sleep("c", 100_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(1_000);
+    String id = submit(gang("a", 12, 1_000).exclusive(true));
+    for (int size = 1; size <= 20; size++) {
+      stage.submit(1, sleep("b", 100_000).toBuilder().memoryMb(size).build());
+      stage.world.runForMs(20_000);
+    }
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
   }
 
   private static Message unwrapped(Envelope envelope) {
