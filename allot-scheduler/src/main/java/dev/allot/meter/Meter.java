@@ -288,6 +288,12 @@ public final class Meter {
     return runs.values();
   }
 
+  /** For how long its oldest claim has been at work; 0 if it has none. */
+  public long oldestMs() {
+    long ageMs = runs.isEmpty() ? 0 : loop.nowMs() - runs.values().iterator().next().openedAtMs;
+    return Math.round(ageMs * efficiency());
+  }
+
   public int slotsAt(PeerId worker) {
     return slotsByWorker.count(worker);
   }

@@ -3,6 +3,7 @@ package dev.allot.scheduler.decider;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
+import dev.allot.task.Bid;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +51,10 @@ final class LaneTally {
   /** The part of {@link #held} that cannot be slowed. */
   double heldFast;
 
-  private long runs;
+  /** How many its shards have reported as ended. */
+  long runs;
+
+  private long takenRuns;
 
   /** What it last counted by; null if a part has changed since. Each view has a new ring. */
   private @Nullable Ring countedOn;
@@ -74,9 +78,16 @@ final class LaneTally {
 
   /** The runs that its shards have reported as ended since the last call. */
   long takeRuns() {
-    long taken = runs;
-    runs = 0;
-    return taken;
+    long more = runs - takenRuns;
+    takenRuns = runs;
+    return more;
+  }
+
+  /** Whether its tasks have been brief, and none that runs has outlasted them by much. */
+  boolean turnsOver(long nowMs) {
+    long usualMs = queues.size() == 1 ? queues.getFirst().usualMs : 0;
+    return Bid.brief(usualMs)
+        && parts.values().stream().allMatch(part -> part.oldestMs(nowMs) < 2 * usualMs);
   }
 
   void sent(PartState part, PartOrder order, long nowMs) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param runs how many have ended under this owner
  * @param endedAtWallMs when a task last ended; 0 if none has
  * @param avoid workers that have just given a claim back, or that its next task shuns
+ * @param oldestMs for how long its oldest claim has been at work; 0 if it has none
  */
 public record PartReport(
     int shard,
@@ -42,7 +43,8 @@ public record PartReport(
     long runs,
     long endedAtWallMs,
     List<PeerId> avoid,
-    EvictionMeter.@Nullable Reading evictions) {
+    EvictionMeter.@Nullable Reading evictions,
+    @Since(8) @Nullable Long oldestMs) {
   /** A smaller change in what it serves is no news, as a part of that or of one slot. */
   public static final double NOTICEABLE = 0.02;
 

@@ -1,6 +1,7 @@
 package dev.allot.scheduler.decider;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.Backlog;
@@ -200,6 +201,11 @@ final class PartState {
       held += (double) sum.slots;
     }
     return held;
+  }
+
+  long oldestMs(long nowMs) {
+    long toldMs = requireNonNullElse(report.oldestMs(), Long.MAX_VALUE / 2);
+    return toldMs == 0 ? 0 : toldMs + nowMs - heardAtMs;
   }
 
   /** The lane's balance in this shard's ledger, as it should be by now. */

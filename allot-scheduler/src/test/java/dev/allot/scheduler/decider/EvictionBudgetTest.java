@@ -16,7 +16,8 @@ class EvictionBudgetTest {
     tally.post(
         new PeerId(1),
         new PartReport(
-            0, 1, 1, 0, List.of(), 9, 0, 0, -1, false, false, 0, 0, 0, 0, 0, List.of(), leaving),
+            0, 1, 1, 0, List.of(), 9, 0, 0, -1, false, false, 0, 0, 0, 0, 0, List.of(), leaving,
+            null),
         0);
     tally.claimed = 12;
     tally.held = 9;

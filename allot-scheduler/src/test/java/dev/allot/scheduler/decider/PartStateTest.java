@@ -59,6 +59,7 @@ class PartStateTest {
         0,
         0,
         List.of(),
+        null,
         null);
   }
 }
