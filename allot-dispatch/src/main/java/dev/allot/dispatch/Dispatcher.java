@@ -6,13 +6,13 @@ import dev.allot.api.Explanation;
 import dev.allot.api.Task;
 import dev.allot.env.Context;
 import dev.allot.env.PeerId;
-import dev.allot.lane.Lane;
 import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.LaneReadings;
 import dev.allot.scheduler.StartDelay;
 import dev.allot.scheduler.decider.Rest;
 import dev.allot.shard.Shard;
+import dev.allot.shard.ShardOpening;
 import dev.allot.shard.claim.TrackRecords;
 import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.ShardCosts;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class Dispatcher {
   private final Context context;
   private final Router router;
   private final Map<Integer, OwnedShard> shards = new TreeMap<>();
+  private final Map<Integer, ShardOpening> openings = new TreeMap<>();
   private final LoadTable loadTable;
   private final Scheduling scheduler;
   private final Transfers transfers;
@@ -82,22 +84,22 @@ public final class Dispatcher {
     commits = new SharedCommits(context.loop());
   }
 
-  public void open(int id, ShardLog log) {
-    costs.meter(id, Lane.ROOT, "opening it", () -> load(id, log));
-  }
-
-  private void load(int id, ShardLog log) {
-    Shard shard =
-        new Shard(
-            id, log, context, router, pace, costs, trackRecords, commits, this::scheduleRound);
-    OwnedShard owned = new OwnedShard(shard, limits);
-    shards.put(id, owned);
-    followView(router.view());
-    transfers.resume(shard);
-    scheduleRound();
+  public void open(int id, ShardLog log, Consumer<Shard> onOpen) {
+    var opening = new ShardOpening(id, log, context.loop(), router, costs, this::scheduleRound);
+    openings.put(id, opening);
+    opening.goOn(
+        state -> {
+          Shard shard = new Shard(opening, state, context, router, pace, trackRecords, commits);
+          shards.put(id, new OwnedShard(shard, limits));
+          followView(router.view());
+          transfers.resume(shard);
+          scheduleRound();
+          onOpen.accept(shard);
+        });
   }
 
   public void close(int id) {
+    Optional.ofNullable(openings.remove(id)).ifPresent(ShardOpening::close);
     OwnedShard owned = shards.remove(id);
     if (owned != null) {
       owned.shard.close();

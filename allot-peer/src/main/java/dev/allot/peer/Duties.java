@@ -92,7 +92,8 @@ final class Duties {
     dispatcher = new Dispatcher(context.notifyingBy(notifier), router, membership::propose);
     rpcServer = new RpcServer(context.loop(), router, dispatcher, runner);
     keeper = new GatewayKeeper(context, router, membership, dispatcher::shard, replies, stamps);
-    restores = new RestoreServer(router, this::serve);
+    restores =
+        new RestoreServer(router, (shard, log) -> dispatcher.open(shard, log, keeper::opened));
     prices = new PriceQuestions(context.loop(), worker::receive);
   }
 
@@ -107,11 +108,6 @@ final class Duties {
   void close(int shard) {
     restores.close(shard);
     dispatcher.close(shard);
-  }
-
-  private void serve(int shard, ShardLog log) {
-    dispatcher.open(shard, log);
-    keeper.opened(requireNonNull(dispatcher.shard(shard)));
   }
 
   void viewChanged(View view) {

@@ -14,6 +14,7 @@ import dev.allot.scheduler.Backlog.Refusal;
 import dev.allot.scheduler.Ring;
 import dev.allot.shard.claim.Claims;
 import dev.allot.shard.claim.Retries;
+import dev.allot.shard.model.Claim;
 import dev.allot.shard.queue.LanePart;
 import dev.allot.shard.queue.LaneQueues;
 import dev.allot.shard.queue.OpenTask;
@@ -27,7 +28,10 @@ import dev.allot.task.Urgency;
 import dev.allot.view.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the scheduler one lane's tasks on a shard, and carries out its orders. */
@@ -35,12 +39,25 @@ public final class LaneBacklog implements Backlog {
   private static final Comparator<Line> ORDER =
       Comparator.comparing(line -> ((Head) line).queue, TaskQueue.ORDER);
 
+  /** A lane starts no more while its large tasks of this size wait for their claims' commit. */
+  private static final int MOST_UNSENT_BYTES = 1 << 20;
+
+  private static final int LARGE_BYTES = 8 << 10;
+
+  /** Runs that began together are due their top-ups together. The rest wait for later batches. */
+  private static final int CLAIMS_IN_A_BATCH = 1_000;
+
+  private static final int LEAST_TOP_UPS = 100;
+
   private final ShardState state;
   private final ShardBatch batch;
   private final ShardLog log;
   private final Claims claims;
   private final LanePart lanePart;
   private final Loop loop;
+  private final SequencedMap<Run, Long> topUpsLeft = new LinkedHashMap<>();
+  private Runnable onChange = () -> {};
+  private long unsentBytes;
 
   public LaneBacklog(
       ShardState state,
@@ -77,8 +94,9 @@ public final class LaneBacklog implements Backlog {
   }
 
   @Override
-  public void watch(Runnable onChange) {
-    lanePart.waiting().onChange(onChange);
+  public void watch(Runnable listener) {
+    onChange = listener;
+    lanePart.waiting().onChange(listener);
   }
 
   @Override
@@ -86,6 +104,7 @@ public final class LaneBacklog implements Backlog {
     return batch.writable()
         && log.room().atLeast(Room.LOW)
         && claims.mayGrant()
+        && unsentBytes < MOST_UNSENT_BYTES
         && !state.awaitsResume
         && !state.awaitingControls.contains(lanePart.lane())
         && lanePart.purse().canRaise(Purse.DEPOSIT_MS);
@@ -93,6 +112,39 @@ public final class LaneBacklog implements Backlog {
 
   @Override
   public void renew(Run run, Standing standing, long topUpMs) {
+    if (topUpMs == 0 || (topUpsLeft.isEmpty() && state.claimsChanged() < CLAIMS_IN_A_BATCH)) {
+      renewNow(run, standing, topUpMs);
+      return;
+    }
+    if (topUpsLeft.isEmpty()) {
+      batch.afterCommit(this::topUpSome);
+    }
+    topUpsLeft.put(run, topUpMs);
+  }
+
+  private void topUpSome() {
+    int most = Math.max(LEAST_TOP_UPS, CLAIMS_IN_A_BATCH - state.claimsChanged());
+    for (int i = 0; i < most && !topUpsLeft.isEmpty(); i++) {
+      Map.Entry<Run, Long> next = topUpsLeft.pollFirstEntry();
+      Run run = next.getKey();
+      Claim claim = state.claims.get(run.task());
+      if (claim != null
+          && claim.number() == run.claim()
+          && claim.holdsSlots()
+          && run.worker().equals(claim.worker())
+          && !run.silent()) {
+        Standing told = lanePart.meter().standing(run.claim());
+        if (told != null) {
+          renewNow(run, told, next.getValue());
+        }
+      }
+    }
+    if (!topUpsLeft.isEmpty()) {
+      batch.afterCommit(this::topUpSome);
+    }
+  }
+
+  private void renewNow(Run run, Standing standing, long topUpMs) {
     if (batch.writable() && log.room().atLeast(Room.RESERVE)) {
       claims.renew(run, standing, topUpMs);
     }
@@ -184,9 +236,7 @@ public final class LaneBacklog implements Backlog {
       // A worker that has made no offer keeps no room for it meanwhile.
       claims.inItsTime(
           offer == Offer.NONE ? null : standing,
-          () ->
-              batch.guarded(
-                  () -> claims.grant(queue, worker, slots, standing, urgency, offer, null)));
+          () -> batch.guarded(() -> start(worker, slots, standing, urgency, offer, null)));
       state.changed(lanePart);
     }
 
@@ -194,9 +244,29 @@ public final class LaneBacklog implements Backlog {
     public void grant(List<Member> members, Standing standing) {
       PeerId first = members.getFirst().id();
       int slots = members.stream().mapToInt(shape::slotsOn).sum();
-      batch.guarded(
-          () -> claims.grant(queue, first, slots, standing, Urgency.INSISTS, Offer.NONE, members));
+      batch.guarded(() -> start(first, slots, standing, Urgency.INSISTS, Offer.NONE, members));
       state.changed(lanePart);
+    }
+
+    private void start(
+        PeerId worker,
+        int slots,
+        Standing standing,
+        Urgency urgency,
+        long offer,
+        @Nullable List<Member> gang) {
+      OpenTask next = first();
+      int bytes = next == null ? 0 : next.bytes();
+      claims.grant(queue, worker, slots, standing, urgency, offer, gang);
+      if (bytes >= LARGE_BYTES) {
+        unsentBytes += bytes;
+        batch.afterCommit(
+            () -> {
+              unsentBytes -= bytes;
+              onChange.run();
+              batch.use();
+            });
+      }
     }
 
     private @Nullable OpenTask first() {

@@ -14,7 +14,6 @@ import dev.allot.replication.ShardLog;
 import dev.allot.routing.Router;
 import dev.allot.scheduler.SlowWorkers;
 import dev.allot.shard.audit.AuditRows;
-import dev.allot.shard.backup.ShardLoader;
 import dev.allot.shard.backup.ShardSnapshots;
 import dev.allot.shard.claim.Adoptions;
 import dev.allot.shard.claim.Cancellations;
@@ -30,7 +29,6 @@ import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.shard.queue.JobLimits;
 import dev.allot.shard.queue.LanePart;
-import dev.allot.shard.queue.TaskCache;
 import dev.allot.shard.result.Results;
 import dev.allot.shard.result.ShardFeed;
 import dev.allot.shard.state.JobRows;
@@ -43,7 +41,6 @@ import dev.allot.shard.store.ColdReads;
 import dev.allot.shard.store.LaneTurns;
 import dev.allot.shard.store.Pace;
 import dev.allot.shard.store.ShardBatch;
-import dev.allot.shard.store.ShardCosts;
 import dev.allot.shard.store.SharedCommits;
 import dev.allot.shard.usage.ChargeHistory;
 import dev.allot.shard.usage.ChargeTally;
@@ -110,37 +107,24 @@ public final class Shard {
   private long savedFirstBlock;
   private long ticks;
 
-  /** Loads the shard from its log. {@code onChange} asks for a {@link #flushIfDue} in this turn. */
   public Shard(
-      int id,
-      ShardLog log,
+      ShardOpening opening,
+      ShardState state,
       Context context,
       Router router,
       Pace pace,
-      ShardCosts costs,
       TrackRecords trackRecords,
-      SharedCommits commits,
-      Runnable onChange) {
-    this.id = id;
-    this.log = log;
+      SharedCommits commits) {
+    this.state = state;
     this.context = context;
     this.router = router;
-    loop = new Scope(context.loop());
-    batch = new ShardBatch(log, onChange);
-    journal = new Journal(batch);
-    List<ShardRecord> records =
-        ShardLoader.adopt(id, batch, journal.read(), router.view().poolConfig().mint());
-    state =
-        new ShardState(
-            id,
-            log.term(),
-            router.view().poolConfig().lanes(),
-            new TaskCache(batch),
-            costs,
-            loop,
-            records);
+    id = opening.id;
+    log = opening.log;
+    loop = opening.loop;
+    batch = opening.batch;
+    journal = opening.journal;
+    onChange = opening.onChange;
     state.openOn(router.view().shards().set(id).replicas(), context.random());
-    this.onChange = onChange;
     openedInEpoch = router.view().epoch();
     auditRows = new AuditRows(state, batch);
     snapshots = new ShardSnapshots(id, log, batch, this::flushForSnapshot, context.on(loop));
@@ -211,7 +195,7 @@ public final class Shard {
     state.queues.values().forEach(backlog::skipCancelled);
     tasks.resumeCancels();
     // Otherwise a backup of an unused shard would open as a new one, and repeat its first ids.
-    if (records.isEmpty()) {
+    if (state.isNew) {
       batch.use();
     }
   }

@@ -46,14 +46,14 @@ public final class ShardLoader {
   }
 
   /** The journal as a shard must take it. The first batch after a restore makes that last. */
-  public static List<ShardRecord> adopt(
-      int shard, ShardBatch batch, List<ShardRecord> journal, Mint mint) {
+  public static List<ShardRecord> adopt(int shard, ShardBatch batch, Journal journal, Mint mint) {
     Progress progress = batch.get(RowKeys.restore(), Progress.class);
     if (progress == null) {
-      return journal;
+      return journal.records();
     }
     batch.delete(RowKeys.restore());
-    return requireNonNull(progress.writeOff()).applyTo(shard, journal, mint);
+    journal.startOverAtOnce();
+    return requireNonNull(progress.writeOff()).applyTo(shard, journal.records(), mint);
   }
 
   /** Whether the shard must not serve yet. */
@@ -154,7 +154,7 @@ public final class ShardLoader {
       throw new ApiException(
           ApiError.Code.CONFLICT, "shard " + shard + " has not been sent all its pages");
     }
-    WriteOff writeOff = WriteOff.of(shard, new Journal(batch).read(), border);
+    WriteOff writeOff = WriteOff.of(shard, new Journal(batch).records(), border);
     batch.put(
         RowKeys.restore(),
         new Progress(progress.backup(), progress.snapshot(), progress.pages(), true, writeOff));

@@ -64,8 +64,20 @@ public record ShardRecord(
     lastExpired = requireNonNullElse(lastExpired, ResultBlock.Mark.NONE);
   }
 
-  public ShardRecord withClaims(List<Claim> others) {
-    return copy().claims(others).build();
+  public int entries() {
+    return queues.size() + claims.size();
+  }
+
+  /** The record after this one, if only those queues and claims go. */
+  public ShardRecord thenRemoving(List<Long> shelved, List<TaskRef> closed) {
+    return copy()
+        .sequence(sequence + 1)
+        .queues(List.of())
+        .laneParts(List.of())
+        .books(List.of())
+        .shelvedQueues(shelved)
+        .closedClaims(closed)
+        .build();
   }
 
   public ShardRecord withBooks(List<Book> others) {

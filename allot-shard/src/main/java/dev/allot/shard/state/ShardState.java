@@ -134,6 +134,7 @@ public final class ShardState {
   private final Set<TaskQueue> changedQueues = new LinkedHashSet<>();
   private final Set<TaskRef> changedClaims = new LinkedHashSet<>();
   private final Set<LanePart> changedLaneParts = new LinkedHashSet<>();
+  private final Map<Integer, Long> format1Meters = new HashMap<>();
   private final List<Long> shelvedQueues = new ArrayList<>();
   private final List<Integer> retiredLanes = new ArrayList<>();
   private final Loop loop;
@@ -524,6 +525,11 @@ public final class ShardState {
   }
 
   /** Since the last batch. */
+  public int claimsChanged() {
+    return changedClaims.size();
+  }
+
+  /** Since the last batch. */
   public List<LanePart> lanesOfChangedQueues() {
     return changedQueues.stream().map(TaskQueue::lanePart).distinct().toList();
   }
@@ -569,6 +575,11 @@ public final class ShardState {
         List.of(),
         laneParts.values(),
         ledgers.all());
+  }
+
+  /** With no claims, and only those queues. */
+  ShardRecord snapshot(long sequence, Collection<TaskQueue> someQueues) {
+    return toRecord(sequence, someQueues, List.of(), List.of(), laneParts.values(), ledgers.all());
   }
 
   private ShardRecord toRecord(
@@ -623,19 +634,11 @@ public final class ShardState {
   }
 
   private void restore(List<ShardRecord> journal) {
-    Map<Long, QueueRow> queueRows = new LinkedHashMap<>();
-    Map<TaskRef, Claim> openClaims = new LinkedHashMap<>();
-    Map<Integer, Long> meters = new HashMap<>();
-    Map<Integer, Long> serials = new HashMap<>();
     for (ShardRecord entry : journal) {
-      entry.shelvedQueues().forEach(queueRows::remove);
-      entry.queues().forEach(row -> queueRows.put(row.id(), row));
-      entry.closedClaims().forEach(openClaims::remove);
-      entry.claims().forEach(claim -> openClaims.put(claim.task(), claim));
       entry.books().forEach(ledgers::merge);
       for (ShardRecord.LanePartRow row : entry.laneParts()) {
-        meters.put(row.lane(), row.meterMs());
-        serials.put(row.lane(), row.serial());
+        format1Meters.put(row.lane(), row.meterMs());
+        lanePart(row.lane()).serial = row.serial() == 0 ? row.lane() : row.serial();
         lanePart(row.lane()).dueMs = (double) row.dueMs();
         lanePart(row.lane()).meter().evictions().restore(row.evictedMs(), row.wastedMs());
       }
@@ -653,22 +656,25 @@ public final class ShardState {
       firstBlock = entry.firstBlock();
       nextBlock = entry.nextBlock();
     }
-    queueRows.values().forEach(this::addQueue);
-    for (LanePart lanePart : laneParts.values()) {
-      long serial = serials.getOrDefault(lanePart.lane(), 0L);
-      lanePart.serial = serial == 0 ? lanePart.lane() : serial;
-    }
-    openClaims.forEach((task, claim) -> setClaim(task, upgraded(claim, meters)));
+  }
+
+  void restore(QueueRow row) {
+    changedQueues.remove(addQueue(row));
   }
 
   /** Data format 1 stored a reading of the lane's meter where a claim now has its allowance. */
-  private Claim upgraded(Claim claim, Map<Integer, Long> meters) {
+  void restore(Claim claim) {
+    TaskQueue queue = queueOf(claim.task());
     if (claim.state() == Claim.State.WAITING || claim.slots() > 0) {
-      return claim;
+      setClaim(claim.task(), claim);
+      changedClaims.remove(claim.task());
+      changedQueues.remove(queue);
+      return;
     }
-    QueueKey key = queueOf(claim.task()).key();
-    long eachMs = FORMAT_1_DEPOSIT_MS + meters.getOrDefault(key.lane(), 0L) - claim.allowanceMs();
-    return claim.holding(key.shape().slots() * eachMs, key.shape().slots());
+    int slots = queue.key().shape().slots();
+    long meterMs = format1Meters.getOrDefault(queue.key().lane(), 0L);
+    long eachMs = FORMAT_1_DEPOSIT_MS + meterMs - claim.allowanceMs();
+    setClaim(claim.task(), claim.holding(slots * eachMs, slots));
   }
 
   /** Not positive if its tasks are shown with none. */

@@ -1,35 +1,52 @@
 package dev.allot.shard.store;
 
-import com.google.common.collect.Lists;
+import dev.allot.api.Since;
 import dev.allot.codec.Codec;
 import dev.allot.env.Store;
 import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.ShardRecord;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the claims of a snapshot that would be too large for one batch. The pages go first, into
- * the rows that the last such snapshot does not use, and count once the snapshot follows them.
+ * Holds the claims and queues of a snapshot that would be too large for one step. The pages go
+ * first, into the rows that the last such snapshot does not use, and count once the snapshot
+ * follows them.
  */
 public final class ClaimPages {
-  private static final int CLAIMS_PER_PAGE = 500;
-
-  private ClaimPages() {}
+  public static final int ENTRIES = 500;
 
   /** Which pages belong to the snapshot of this sequence. */
   record Index(long sequence, boolean odd, int pages) {}
 
-  record Page(List<Claim> claims) {}
+  /** What it has replaces what earlier pages have of the same task or queue. */
+  public record Page(List<Claim> claims, @Since(8) @Nullable List<QueueRow> queues) {}
 
-  public static void write(ShardBatch batch, long sequence, List<Claim> claims) {
+  private final ShardBatch batch;
+  private final boolean odd;
+  private int pages;
+  private long bytes;
+
+  public ClaimPages(ShardBatch batch) {
+    this.batch = batch;
     Index last = batch.get(RowKeys.claimPages(), Index.class);
-    boolean odd = last != null && !last.odd();
-    List<List<Claim>> pages = Lists.partition(claims, CLAIMS_PER_PAGE);
-    for (int page = 0; page < pages.size(); page++) {
-      batch.putAhead(RowKeys.claimPage(odd, page), new Page(pages.get(page)));
-    }
-    batch.put(RowKeys.claimPages(), new Index(sequence, odd, pages.size()));
+    odd = last != null && !last.odd();
+  }
+
+  public void write(Page page) {
+    byte[] row = Codec.PLAIN.encode(page);
+    batch.putAhead(RowKeys.claimPage(odd, pages++), row);
+    bytes += row.length;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  public void finish(long sequence) {
+    batch.put(RowKeys.claimPages(), new Index(sequence, odd, pages));
   }
 
   /** The claims in any row of a shard, with those that it has outdated since. */
@@ -42,19 +59,13 @@ public final class ClaimPages {
         : List.of();
   }
 
-  /** Empty if that snapshot holds its claims itself. */
-  public static List<Claim> read(ShardBatch batch, long sequence) {
+  /** The keys of that snapshot's pages. It has none if it is small. */
+  public static List<byte[]> of(ShardBatch batch, long sequence) {
     Index index = batch.get(RowKeys.claimPages(), Index.class);
-    List<Claim> claims = new ArrayList<>();
-    for (int page = 0;
-        index != null && index.sequence() == sequence && page < index.pages();
-        page++) {
-      byte[] row = batch.read(RowKeys.claimPage(index.odd(), page));
-      if (row == null) {
-        throw batch.rowMissing();
-      }
-      claims.addAll(Codec.PLAIN.decode(row, Page.class).claims());
-    }
-    return claims;
+    return index == null || index.sequence() != sequence
+        ? List.of()
+        : IntStream.range(0, index.pages())
+            .mapToObj(page -> RowKeys.claimPage(index.odd(), page))
+            .toList();
   }
 }

@@ -34,6 +34,9 @@ public final class ShardBatch {
    */
   private static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
 
+  /** Such work goes into one batch only up to this, which bounds the step that does it. */
+  private static final int MAX_DEFERRABLE_BYTES = 1 << 20;
+
   private static final int MOST_DECODED = 4;
 
   public final ColdReads cold;
@@ -253,11 +256,15 @@ public final class ShardBatch {
    * under an equal name makes this a repeat, which is dropped.
    */
   public void whenThereIsRoom(Object name, Runnable work) {
-    if (deferred.isEmpty() && hasRoom()) {
+    if (deferred.isEmpty() && hasRoomInThisStep()) {
       work.run();
     } else {
       deferred.putIfAbsent(name, work);
     }
+  }
+
+  private boolean hasRoomInThisStep() {
+    return hasRoom() && bytes < MAX_DEFERRABLE_BYTES;
   }
 
   public boolean hasRoom() {
@@ -265,8 +272,8 @@ public final class ShardBatch {
   }
 
   /** Writes a row in a batch of its own, ahead of the open one, which must not have that row. */
-  void putAhead(byte[] key, Object value) {
-    write(List.of(new Change(key, log.get(key), Codec.PLAIN.encode(value))), () -> {});
+  void putAhead(byte[] key, byte[] row) {
+    write(List.of(new Change(key, log.get(key), row)), () -> {});
   }
 
   private void write(List<Change> writes, Runnable onCommitted) {
@@ -351,7 +358,7 @@ public final class ShardBatch {
     appendedBytes -= size;
     uncommitted--;
     actions.forEach(this::guarded);
-    while (!deferred.isEmpty() && hasRoom()) {
+    while (!deferred.isEmpty() && hasRoomInThisStep()) {
       guarded(deferred.pollFirstEntry().getValue());
     }
     if (due()) {

@@ -10,8 +10,8 @@ import dev.allot.shard.MemoryLog;
 import dev.allot.shard.model.Claim;
 import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
-import dev.allot.shard.model.ShardRecord;
 import dev.allot.shard.queue.TaskCache;
+import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.store.ShardBatch;
 import dev.allot.shard.store.ShardCosts;
 import dev.allot.task.Shape;
@@ -20,7 +20,11 @@ import dev.allot.testkit.ManualLoop;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JournalTest {
   private static final int CLAIMS = 8_000;
@@ -29,28 +33,11 @@ class JournalTest {
   private final MemoryLog log = new MemoryLog();
   private final ShardBatch batch = new ShardBatch(log, () -> {});
   private final Journal journal = new Journal(batch);
-  private final ShardState state = stateFrom(List.of());
+  private final ShardState state = stateFrom(journal);
 
   @Test
   void anyNumberOfClaimsIsStoredInSmallBatchesAndAllOrNothing() {
-    state.addQueue(
-        QueueRow.empty(
-            0,
-            new QueueKey(
-                requireNonNull(lanes.open("a")).id(),
-                "",
-                0,
-                Shape.PLAIN,
-                List.of(),
-                0,
-                List.of(),
-                List.of(),
-                0,
-                null,
-                0,
-                null,
-                null,
-                null)));
+    state.addQueue(emptyQueue(0));
     failEveryTask("first");
     journal.write(state);
     batch.append();
@@ -69,9 +56,66 @@ class JournalTest {
     assertThat(reopened().claims).hasSize(1).isEqualTo(state.claims);
 
     Journal nextTerm = new Journal(batch);
-    nextTerm.write(stateFrom(nextTerm.read()));
+    nextTerm.write(stateFrom(nextTerm));
     batch.append();
     assertThat(reopened().claims).as("after a small snapshot").isEqualTo(state.claims);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8})
+  void aSnapshotGoesOnBesideChangesAndEveryBatchLeavesAWholeState(int level) {
+    Random random = new Random(level);
+    Journal writer = journal;
+    ShardState live = state;
+    for (int step = 0; step < 150; step++) {
+      live.level = level;
+      for (int change = 0; change < (step == 0 ? 3_000 : 200); change++) {
+        TaskRef task = new TaskRef(random.nextInt(1_500), 0);
+        TaskQueue queue = live.queues.get(task.queue());
+        if (queue == null) {
+          live.addQueue(emptyQueue(task.queue()));
+        } else if (random.nextInt(4) > 0) {
+          live.setClaim(task, Claim.first(task).waitingSince(random.nextInt(1_000), null));
+        } else if (live.claims.containsKey(task)) {
+          live.setClaim(task, null);
+        } else {
+          live.removeQueue(queue);
+        }
+      }
+      writer.write(live);
+      batch.append();
+
+      ShardState read = reopened();
+      assertThat(read.claims).isEqualTo(live.claims);
+      assertThat(Set.copyOf(read.snapshot(0).queues()))
+          .isEqualTo(Set.copyOf(live.snapshot(0).queues()));
+      if (step % 50 == 1) {
+        writer = new Journal(batch);
+        live = stateFrom(writer);
+      }
+    }
+    assertThat(new Journal(batch).records()).hasSizeLessThan(49);
+  }
+
+  private QueueRow emptyQueue(long id) {
+    int lane = requireNonNull(lanes.open("a")).id();
+    return QueueRow.empty(
+        id,
+        new QueueKey(
+            lane,
+            "",
+            0,
+            Shape.PLAIN,
+            List.of(),
+            0,
+            List.of(),
+            List.of(),
+            0,
+            null,
+            0,
+            null,
+            null,
+            null));
   }
 
   private void failEveryTask(String reason) {
@@ -88,17 +132,20 @@ class JournalTest {
   }
 
   private ShardState reopened() {
-    return stateFrom(new Journal(new ShardBatch(log, () -> {})).read());
+    return stateFrom(new Journal(new ShardBatch(log, () -> {})));
   }
 
-  private ShardState stateFrom(List<ShardRecord> records) {
-    return new ShardState(
-        0,
-        1,
-        lanes,
-        new TaskCache(batch),
-        new ShardCosts(new ManualLoop(), () -> lanes, _ -> {}),
-        new ManualLoop(),
-        records);
+  private ShardState stateFrom(Journal read) {
+    var restored =
+        new ShardState(
+            0,
+            1,
+            lanes,
+            new TaskCache(batch),
+            new ShardCosts(new ManualLoop(), () -> lanes, _ -> {}),
+            new ManualLoop(),
+            read.records());
+    while (!read.restoreSome(restored)) {}
+    return restored;
   }
 }

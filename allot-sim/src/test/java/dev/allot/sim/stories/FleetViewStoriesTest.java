@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.StopRequest;
 import dev.allot.api.Stops;
 import dev.allot.api.Task;
+import dev.allot.api.TaskRequest;
 import dev.allot.api.Token;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -29,8 +30,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetViewStoriesTest {
   @Test
@@ -104,15 +105,20 @@ class FleetViewStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a shard opens in one step, which reads all its claims")
-  void aShardOpensInStepsOfBoundedSize() {
-    assertThat(largestStepOfATakeover(4_000)).isLessThan(2 * largestStepOfATakeover(500));
+  @Tag("sweep")
+  void aShardOpensAndIsSavedInStepsOfBoundedSize() {
+    assertThat(largestStepOfATakeover(16_000)).isLessThan(2 * largestStepOfATakeover(2_000));
   }
 
+  /** Every fourth task is a job, and so keeps a queue in memory. */
   private static long largestStepOfATakeover(int claims) {
     Stage stage = poolOf(claims / 100, 100);
     for (int sent = 0; sent < claims; sent += 500) {
-      stage.submit(500, sleep("a", 600_000));
+      stage.submit(
+          IntStream.range(sent, sent + 500)
+              .mapToObj(n -> TaskRequest.builder("a").key("k" + n).job(n % 4 == 0 ? "j" + n : null))
+              .map(task -> task.sleepMs(600_000L).build())
+              .toList());
     }
     stage.world.runForMs(3_000);
     StepMeter meter = new StepMeter(stage.world);
