@@ -14,6 +14,8 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.view.Member;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.View;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -39,9 +42,6 @@ public final class Router {
    * Peers whose views differ may disagree about homes; after this many hops a message goes direct.
    */
   private static final int MAX_HOPS = 2;
-
-  /** The way around a broken link may have another. */
-  private static final int MAX_HOPS_WITH_DETOURS = MAX_HOPS + 3;
 
   private final Context context;
   private final BiConsumer<PeerId, Message> local;
@@ -174,6 +174,10 @@ public final class Router {
     return answers(set.owner()) && set.waiting() == null && set.quarantine() == null;
   }
 
+  public boolean isSelf(PeerId peer) {
+    return peer.equals(context.self());
+  }
+
   public void send(PeerId to, Message message) {
     if (to.equals(context.self())) {
       context.loop().atEndOfTurn(() -> local.accept(to, message));
@@ -210,7 +214,9 @@ public final class Router {
       return;
     }
     PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
-    PeerId way = relay.hops() < MAX_HOPS_WITH_DETOURS ? working(next, relay.to(), from) : next;
+    // The way around a broken link may have others, so it may have to try every stable peer.
+    boolean triedAll = relay.hops() > MAX_HOPS + 1 + view.roster().stable().size();
+    PeerId way = triedAll ? next : working(next, relay.to(), from, relay.hops() >= MAX_HOPS);
     transmit(way, relay(relay.from(), relay.to(), relay.hops() + 1, way, next, relay.body()));
   }
 
@@ -275,7 +281,7 @@ public final class Router {
   }
 
   private void sendBy(PeerId next, PeerId to, Message message) {
-    PeerId way = working(next, to, context.self());
+    PeerId way = working(next, to, context.self(), false);
     transmit(way, way.equals(to) ? message : relay(context.self(), to, 1, way, next, message));
   }
 
@@ -288,19 +294,21 @@ public final class Router {
 
   /**
    * The usual next hop, or another if the link to it is broken. The choice lasts, so that messages
-   * stay in order.
+   * stay in order. A message that is on a detour goes round the stable peers in one order, as it
+   * would otherwise circle among the first few.
    */
-  private PeerId working(PeerId usual, PeerId to, PeerId cameFrom) {
+  private PeerId working(PeerId usual, PeerId to, PeerId cameFrom, boolean onDetour) {
     if (!brokenLinks.wanted(usual)) {
       return usual;
     }
-    PeerId way =
+    List<PeerId> round =
         Streams.concat(
-                watchersOf(context.self()),
-                Stream.of(to),
-                watchersOf(to),
-                owners.stream(),
-                view.roster().stable().stream().map(Member::id))
+                watchersOf(to), owners.stream(), view.roster().stable().stream().map(Member::id))
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.rotate(round, onDetour ? -1 - round.indexOf(context.self()) : 0);
+    PeerId way =
+        Streams.concat(watchersOf(context.self()), Stream.of(to), round.stream())
             .filter(peer -> !peer.equals(context.self()) && !peer.equals(cameFrom))
             .filter(peer -> answers(peer) && !brokenLinks.broken(peer))
             .findFirst()

@@ -1,5 +1,6 @@
 package dev.allot.sim.stories;
 
+import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
 import static dev.allot.sim.stories.Stage.sleep;
 import static java.util.Objects.requireNonNull;
@@ -45,6 +46,21 @@ class BrokenLinkStoriesTest {
     SimulatedHost far = stage.pool.host(31);
     assertThat(stage.<Task>call(far, (api, reply) -> api.task(brief, 0, reply)).id())
         .isEqualTo(brief);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aWorkerThatReachesOneStablePeerRunsItsTasks(int reached) {
+    Stage stage = new Stage(5, Map.of("a", lane(1)), peers(5, 0), peers(1, 2).asWorkerOnly());
+    List<Machine> stable = new ArrayList<>(stage.world.machines().subList(0, 5));
+    stable.remove(reached);
+    stage.world.network().cut(List.of(stage.pool.host(5).machine()), stable);
+    stage.world.runForMs(30_000);
+
+    List<String> ids = stage.submit(20, sleep("a", 400));
+    stage.world.runForMs(60_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
   }
 
   @Test
