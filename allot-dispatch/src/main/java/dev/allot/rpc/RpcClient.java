@@ -43,6 +43,10 @@ public final class RpcClient {
   private final Map<Long, PeerId> relayedSubmits = new HashMap<>();
 
   private long nextId;
+
+  /** The calls from this one on began after an answer of this peer's own, in the present turn. */
+  private long chainedFromId = Long.MAX_VALUE;
+
   private boolean tooFewPeers;
   private Set<PeerId> owners = Set.of();
   private long viewsDifferUntilMs = Long.MIN_VALUE;
@@ -149,6 +153,15 @@ public final class RpcClient {
   public void receive(PeerId from, CallMessage.Answer answer) {
     if (from.joinedByToken() && !from.equals(askedOf.get(answer.id()))) {
       return;
+    }
+    // A peer answers itself within a turn, so a search of its own shard would be one long step.
+    if (router.isSelf(from) && answer.id() >= chainedFromId) {
+      loop.afterMicros(0, () -> receive(from, answer));
+      return;
+    }
+    if (router.isSelf(from) && chainedFromId == Long.MAX_VALUE) {
+      chainedFromId = nextId;
+      loop.afterMicros(0, () -> chainedFromId = Long.MAX_VALUE);
     }
     silent.remove(from);
     relayedSubmits.remove(answer.id());

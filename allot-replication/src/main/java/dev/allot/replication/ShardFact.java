@@ -16,6 +16,9 @@ public sealed interface ShardFact {
   /** This disk could not be patched, and starts a full copy. */
   record CopyStarted(int shard, long term, Position discarded) implements ShardFact {}
 
+  /** This disk writes the pages of a patch as one, as half of them would be of no use. */
+  record Patched(int shard) implements ShardFact {}
+
   /** This disk has deleted a copy that no set needs. */
   record CopyDropped(int shard, long term) implements ShardFact {}
 }

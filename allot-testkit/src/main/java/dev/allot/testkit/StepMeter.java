@@ -11,19 +11,23 @@ import java.util.Map;
  * run.
  */
 public final class StepMeter implements Observer {
-  private final Map<Machine, Long> counted = new HashMap<>();
-  private final Map<Machine, Long> countedRows = new HashMap<>();
+  private final Map<Machine, Work> counted = new HashMap<>();
+  private Work latest = Work.NONE;
   private long largestBytes;
-  private long mostRows;
+
+  /** What was read and written. */
+  public record Work(long rows, long bytes) {
+    private static final Work NONE = new Work(0, 0);
+  }
 
   public StepMeter(World world) {
-    world.machines().forEach(machine -> counted.put(machine, machine.disk().bytesTouched));
-    world.machines().forEach(machine -> countedRows.put(machine, machine.disk().rowsTouched));
+    world.machines().forEach(machine -> counted.put(machine, totalOf(machine)));
     world.watch(this);
   }
 
-  public long mostRows() {
-    return mostRows;
+  /** For an observer that is told of the step after this one. */
+  public Work latest() {
+    return latest;
   }
 
   public long largestBytes() {
@@ -37,10 +41,13 @@ public final class StepMeter implements Observer {
 
   @Override
   public void turnEnded(Machine machine) {
-    long bytes = machine.disk().bytesTouched;
-    largestBytes = Math.max(largestBytes, bytes - counted.getOrDefault(machine, 0L));
-    counted.put(machine, bytes);
-    long rows = machine.disk().rowsTouched;
-    mostRows = Math.max(mostRows, rows - requireNonNullElse(countedRows.put(machine, rows), 0L));
+    Work total = totalOf(machine);
+    Work before = requireNonNullElse(counted.put(machine, total), Work.NONE);
+    latest = new Work(total.rows - before.rows, total.bytes - before.bytes);
+    largestBytes = Math.max(largestBytes, latest.bytes);
+  }
+
+  private static Work totalOf(Machine machine) {
+    return new Work(machine.disk().rowsTouched, machine.disk().bytesTouched);
   }
 }

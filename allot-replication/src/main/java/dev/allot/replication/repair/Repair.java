@@ -236,6 +236,7 @@ final class Repair implements HistoryPacer.Copy, PatchLine.Waiter {
       replica.restartAt(target.lineage().at(heldFrom));
       restart = false;
     }
+    term.observe(new ShardFact.Patched(term.shard()));
     for (ShardMessage.Patch page : held) {
       replica.patch(heldFrom, target, page);
       heldFrom = replica.last();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.Store;
@@ -17,6 +18,7 @@ import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -112,29 +114,31 @@ final class GapChecks {
   }
 
   private void readPage() {
-    batch.cold.forEach(page(), row -> records.rowNamed(decode(row).job()));
+    batch.cold.forEach(jobsOf(page()).keySet(), records::rowNamed);
   }
 
-  private static RecordStore.GapRow decode(Store.Row row) {
-    return Codec.PLAIN.decode(row.value(), RecordStore.GapRow.class);
+  private static ListMultimap<JobRef, Store.Row> jobsOf(List<Store.Row> rows) {
+    return Multimaps.index(
+        rows, row -> Codec.PLAIN.decode(row.value(), RecordStore.GapRow.class).job());
   }
 
   private void seePage() {
     List<Store.Row> rows = page();
     unseenFrom = rows.isEmpty() ? null : RowKeys.justAfter(rows.getLast().key());
+    jobsOf(rows).asMap().forEach(this::see);
+  }
+
+  private void see(JobRef job, Collection<Store.Row> rows) {
+    RecordRow record = records.rowNamed(job);
     for (Store.Row row : rows) {
-      RecordStore.GapRow found = decode(row);
-      RecordRow record = records.rowNamed(found.job());
+      long request = RowKeys.numberOf(row.key());
       RecordRow.Gap gap =
-          record != null && record.ref().equals(found.job())
-              ? record.gaps().get(found.request())
-              : null;
+          record != null && record.ref().equals(job) ? record.gaps().get(request) : null;
       if (gap == null) {
         batch.delete(row.key());
       } else if (!gap.stage().atRest()) {
         checks.putIfAbsent(
-            new GapRef(found.job(), found.request()),
-            new Check(openedAtMs + FIRST_WAIT_MS, FIRST_WAIT_MS));
+            new GapRef(job, request), new Check(openedAtMs + FIRST_WAIT_MS, FIRST_WAIT_MS));
       }
     }
   }

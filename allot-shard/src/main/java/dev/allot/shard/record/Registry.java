@@ -50,8 +50,9 @@ public final class Registry {
   /** Each has an entry in its job's record, which every step copies. */
   private static final int MOST_UNDER_WAY = 500;
 
-  /** A job that lacks this many tasks takes only requests that send some of them again. */
+  // A job that is at one of these takes only requests that send some of its missing tasks again.
   private static final int MOST_LACKED = 1_000_000;
+  private static final int MOST_GAPS = 5_000;
 
   private static final int SETTLED_KEPT = 10_000;
 
@@ -339,8 +340,8 @@ public final class Registry {
     if (record != null && lacksTooManyFor(request, opening, record)) {
       return new ApiError(
           ApiError.Code.LANE_FULL,
-          "job %s is at its limit of %d missing tasks; send those again, or close the job"
-              .formatted(name, MOST_LACKED));
+          "job %s is at its limit of %d missing tasks, or of %d requests that were cut off; send those again, or close the job"
+              .formatted(name, MOST_LACKED, MOST_GAPS));
     }
     Opening.Rerun rerun = opening.rerun();
     // A rerun over several lanes announces its jobs before they have any task.
@@ -394,7 +395,8 @@ public final class Registry {
 
   private boolean lacksTooManyFor(long request, Opening opening, JobRecord record) {
     if (opening.tasks().isEmpty()
-        || record.gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum() < MOST_LACKED) {
+        || (record.gaps.size() < MOST_GAPS
+            && record.gaps.values().stream().mapToLong(RecordRow.Gap::tasks).sum() < MOST_LACKED)) {
       return false;
     }
     int[] sought =

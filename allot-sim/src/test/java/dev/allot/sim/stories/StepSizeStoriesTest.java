@@ -14,6 +14,8 @@ import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
+import dev.allot.api.TaskPage;
+import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
@@ -48,10 +50,11 @@ class StepSizeStoriesTest {
           limitLane(stage, 4L);
           stage.submit(tasks(1, i -> task("j", i).key("first")));
           stage.send(tasks(100, i -> task("fill", i).hold(true)));
-          for (TaskRequest task : tasks(gaps, i -> task("j", i))) {
-            stage.send(List.of(task), new OpenPart("a", "j", "p", 0L, false));
+          // So many that the smaller case fills a page of gaps too.
+          for (List<TaskRequest> some : Lists.partition(tasks(40 * gaps, i -> task("j", i)), 40)) {
+            stage.send(some, new OpenPart("a", "j", "p", 0L, false));
           }
-          assertThat(job(stage).missing()).isEqualTo(gaps.longValue());
+          assertThat(job(stage).missing()).isEqualTo(40L * gaps);
 
           StepMeter meter = new StepMeter(stage.world);
           moveHome(stage);
@@ -271,6 +274,102 @@ class StepSizeStoriesTest {
         .allMatch(answer -> requireNonNull(answer.error()).code() == ApiError.Code.LANE_FULL);
     assertThat(job(stage).succeeded()).isEqualTo(tasks.size() - refused.size());
     assertThat(job(stage).missing()).isZero();
+  }
+
+  @ParameterizedTest
+  @Tag("sweep")
+  @ValueSource(booleans = {true, false})
+  void manyLargeTasksStartAndEndAtOnce(boolean cancelled) {
+    long[] largest = new long[2];
+    for (int count : List.of(16, 128)) {
+      Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 64));
+      for (TaskRequest task : tasks(count, i -> task("j", i).hold(true).env(largeEnv(i)))) {
+        stage.submit(List.of(task.toBuilder().sleepMs(2_000L).build()));
+      }
+      StepMeter meter = new StepMeter(stage.world);
+      stage.<List<Job>>call(
+          (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), null, reply));
+      stage.world.runForMs(1_000);
+      assertThat(job(stage).running()).isEqualTo(count);
+      if (cancelled) {
+        cancelWithin5s(stage);
+      }
+      stage.world.runForMs(3_000);
+      assertThat(cancelled ? job(stage).cancelled() : job(stage).succeeded()).isEqualTo(count);
+      largest[count / 128] = meter.largestBytes();
+    }
+    assertThat(largest[1]).isBetween(1L, 2 * largest[0]);
+  }
+
+  @Test
+  void aPeerSearchesItsOwnShardInManyTurns() {
+    assertBounded(
+        1_000,
+        (stage, waiting) -> {
+          stage.forceLanes(Map.of("c", new Lanes.Node(1, null, null, 1, null, null)));
+          stage.submit(tasks(waiting, i -> task("j", i).lane("c").hold(true)));
+          int shard =
+              requireNonNull(stage.view().poolConfig().lanes().leaf("c")).shards().getFirst();
+          TaskQuery rare = TaskQuery.ALL.inLane("c").withTag("rare", "yes");
+          List<TaskPage> pages = new ArrayList<>();
+
+          StepMeter meter = new StepMeter(stage.world);
+          stage
+              .replicas(shard)
+              .getFirst()
+              .<TaskPage>call(
+                  (api, reply) -> api.tasks(rare, null, 100, reply), Reply.of(pages::add, _ -> {}));
+          stage.world.runForMs(1_000);
+          assertThat(pages).singleElement().matches(page -> page.next() == null);
+          return meter.largestBytes();
+        });
+  }
+
+  @Test
+  @Tag("sweep")
+  void aJobWithVeryManyRequestsThatWereCutOffTakesOnlyTheirResends() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(7, 16));
+    stage.submit(tasks(1, i -> task("j", i).key("first")));
+    List<TaskRequest> tasks = tasks(5_000, i -> task("j", i));
+    for (List<TaskRequest> some : Lists.partition(tasks, 500)) {
+      SimulatedHost sender =
+          stage.pool.hosts().stream()
+              .filter(host -> !stage.replicas(0).contains(host))
+              .findFirst()
+              .orElseThrow();
+      int[] opened = {0};
+      stage.world.watch(
+          new Observer() {
+            @Override
+            public void sent(Machine from, Address to, Envelope envelope) {
+              if (envelope.body() instanceof CallMessage.Call call
+                  && call.request() instanceof Request.OpenJobs
+                  && ++opened[0] == some.size()) {
+                stage.world.afterMicros(0, from::pause);
+              }
+            }
+          });
+      for (TaskRequest task : some) {
+        sender.<List<Submission>>call(
+            (api, reply) -> api.submit(List.of(task), reply), Reply.of(_ -> {}, _ -> {}));
+      }
+      stage.world.runForMs(100);
+      sender.machine().crash();
+      stage.pool.start(sender);
+      stage.world.runForMs(8_000);
+    }
+    assertThat(job(stage).missing()).isEqualTo(5_000);
+
+    assertThat(stage.send(List.of(task("j", 0).build())))
+        .allMatch(answer -> String.valueOf(answer.error()).contains("5000 requests"));
+    stage.submit(tasks);
+    stage.submit(List.of(task("j", 0).build()));
+    assertThat(job(stage).missing()).isZero();
+  }
+
+  private static Map<String, String> largeEnv(int task) {
+    return Map.of(
+        "A", "%06d".formatted(task).repeat(20_000), "B", "%06d".formatted(task).repeat(20_000));
   }
 
   private static void assertBounded(int size, ToLongBiFunction<Stage, Integer> largestStep) {
