@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -50,13 +53,7 @@ class LevelsTest {
   @MethodSource("levels")
   void theFormatsAreAsDescribed(int level) throws IOException {
     Path file = ROOT.resolve("formats/level-" + level + ".txt");
-    String drawn =
-        HEADER
-            + FormatDescription.of(EncodedTypes.in(PRODUCT), level)
-            + "\n"
-            + FormatDescription.ofJson(EncodedTypes.asJsonIn(PRODUCT), level)
-            + "\n"
-            + ByteLayouts.of(PRODUCT, level);
+    String drawn = HEADER + recordsAt(level) + "\n" + ByteLayouts.of(PRODUCT, level);
     if (Boolean.getBoolean(REWRITE) && !isReleased(level)) {
       Files.writeString(file, drawn);
     }
@@ -68,6 +65,33 @@ class LevelsTest {
                 : "A format has changed. Level %d is not released, so run formats/rewrite",
             level)
         .hasSameTextualContentAs(file, UTF_8);
+  }
+
+  private static String recordsAt(int level) {
+    return FormatDescription.of(EncodedTypes.in(PRODUCT), level)
+        + "\n"
+        + FormatDescription.ofJson(EncodedTypes.asJsonIn(PRODUCT), level);
+  }
+
+  @Test
+  void eachCollectionHasABound() throws IOException {
+    String table = Files.readString(ROOT.resolve("formats/bounds.txt"));
+    Set<String> listed = Set.copyOf(DeclaredBounds.listedIn(table));
+    Set<String> found =
+        Set.copyOf(DeclaredBounds.collectionsIn(recordsAt(Release.OWN.highestLevel())));
+    Set<String> constants =
+        PRODUCT.stream()
+            .flatMap(type -> type.getFields().stream())
+            .map(field -> field.getOwner().getSimpleName() + "." + field.getName())
+            .collect(Collectors.toSet());
+
+    assertThat(Sets.difference(found, listed))
+        .as("Bound these in the code, and name the bound in formats/bounds.txt")
+        .isEmpty();
+    assertThat(Sets.difference(listed, found)).as("Take these out of formats/bounds.txt").isEmpty();
+    assertThat(Sets.difference(Set.copyOf(DeclaredBounds.constantsIn(table)), constants))
+        .as("formats/bounds.txt names constants that are gone")
+        .isEmpty();
   }
 
   @Test
