@@ -40,7 +40,7 @@ public final class LaneBacklog implements Backlog {
       Comparator.comparing(line -> ((Head) line).queue, TaskQueue.ORDER);
 
   /** A lane starts no more while its large tasks of this size wait for their claims' commit. */
-  private static final int MOST_UNSENT_BYTES = 1 << 20;
+  private static final int MOST_UNSENT_BYTES = 512 << 10;
 
   private static final int LARGE_BYTES = 8 << 10;
 

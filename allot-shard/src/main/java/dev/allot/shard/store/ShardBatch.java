@@ -35,7 +35,7 @@ public final class ShardBatch {
   private static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
 
   /** Such work goes into one batch only up to this, which bounds the step that does it. */
-  private static final int MAX_DEFERRABLE_BYTES = 1 << 20;
+  private static final int MAX_DEFERRABLE_BYTES = 512 << 10;
 
   private static final int MOST_DECODED = 4;
 
