@@ -106,10 +106,12 @@ class BackupFilesTest(unittest.TestCase):
             time.sleep(0.1)
         return pool
 
-    def start_worker(self, pool: Client, addresses: list[str]) -> None:
-        worker = [*map(str, cast(list[str], self.peers[0].args)), "--worker-only", "--label", "w"]
+    def start_worker(self, pool: Client, addresses: list[str], stable: bool = False) -> None:
+        label = "s" if stable else "w"
+        worker = [*map(str, cast(list[str], self.peers[0].args)), "--label", label]
+        worker += [] if stable else ["--worker-only"]
         for option, value in zip(
-            ("--data", "--listen", "--http"), ("data/w", *addresses), strict=True
+            ("--data", "--listen", "--http"), (f"data/{label}", *addresses), strict=True
         ):
             worker[worker.index(option) + 1] = value
         self.peers.append(
@@ -117,7 +119,7 @@ class BackupFilesTest(unittest.TestCase):
                 worker, cwd=self.folder, env=self.environment, stderr=subprocess.DEVNULL
             )
         )
-        pool.run(TaskRequest("a", ["true"], needs=["w"]))
+        pool.run(TaskRequest("a", ["true"], needs=[label]))
 
     def client(self) -> Client:
         return Client(self.environment["ALLOT_URL"].split(","), self.environment["ALLOT_TOKEN"])
@@ -348,6 +350,8 @@ class BackupFilesTest(unittest.TestCase):
         self.allot("backup", "kept.backup")
         self.allot("backup", "nightly/")
         self.peers[-1].kill()
+        for copy in self.folder.glob("data/*/tasks/held-output/*/*"):
+            copy.unlink()
 
         self.assertIn(f"{task.accepted_at_ms}_1.stdout", self.allot("backup", "new", code=1))
         for backup in "kept.backup", "nightly":
@@ -363,16 +367,30 @@ class BackupFilesTest(unittest.TestCase):
         for backup in "new", "python.backup":
             self.assertIn("is whole", self.allot("restore", "--check", backup))
 
-    @unittest.expectedFailure  # vault-2: the pool forgets a worker that left, so it counts as away.
-    def test_output_that_left_with_a_drained_worker_fails_no_backup(self) -> None:
+    def test_output_outlasts_the_drain_of_its_worker_and_of_the_holder_of_its_copy(self) -> None:
         pool = self.found(store=False)
         addresses = free_addresses(2)
         self.start_worker(pool, addresses)
-        pool.run(TaskRequest("a", ["seq", "10000"], needs=["w"]))
+        flaky = ["sh", "-c", "echo try $ALLOT_ATTEMPT; [ $ALLOT_ATTEMPT = 2 ] && seq 10000"]
+        task = pool.run(TaskRequest("a", flaky, retries=1, needs=["w"]))
+        printed = self.allot("logs", task.id)
         self.allot("drain", addresses[0])
         self.peers[-1].wait(120)
+        [copy] = self.folder.glob(f"data/*/tasks/held-output/*/{task.id}_*.2.out")
+        holder = next(
+            peer
+            for peer in self.peers
+            if any(self.folder / str(word) == copy.parents[3] for word in cast(list[str], peer.args))
+        )
+        self.start_worker(pool, free_addresses(2), stable=True)
+        arguments = cast(list[str], holder.args)
+        self.allot("drain", arguments[arguments.index("--listen") + 1])
+        holder.wait(120)
 
+        self.assertEqual(self.allot("logs", task.id), printed)
+        self.assertEqual(self.allot("logs", task.id, "--attempt=1"), "try 1\n")
         self.allot("backup", "new")
+        self.assertEqual(len(objects_of(self.folder / "new")), 3)
 
     def test_output_that_expires_during_a_backup_is_no_gap(self) -> None:
         pool = self.found(store=False)

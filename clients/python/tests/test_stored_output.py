@@ -5,7 +5,6 @@ import json
 import subprocess
 import time
 from typing import Any
-from unittest import expectedFailure
 
 from allot import LongOutput, TaskRequest
 
@@ -56,7 +55,7 @@ class OwedOutput(OutputCase):
     ) -> None:
         away = self.store.rename(self.store.with_name("away"))
         task_id = self.print_to("peer")
-        self.assertIn("only on its peer", self.allot("task", task_id))
+        self.assertIn("not in the file store", self.allot("task", task_id))
         index = self.index_of_peer(task_id)
         self.kill_peer(index)
         away.rename(self.store)
@@ -72,7 +71,6 @@ class OwedOutput(OutputCase):
 
 
 class LostOutput(OutputCase):
-    @expectedFailure  # N5: a result does not wait for the copy of its output.
     def test_output_from_an_outage_outlasts_its_peers_disk(self) -> None:
         away = self.store.rename(self.store.with_name("away"))
         task_id = self.client.run(TaskRequest("a", command=["seq", "5000"])).id

@@ -16,7 +16,7 @@ public record LongOutput(long bytes, @Nullable String digest, Place place) {
   @Since(7)
   public enum Place {
     STORE,
-    /** Only the peer that ran it, which copies it to the file store as soon as that takes it. */
+    /** The peer that ran it, which has a stable peer hold a copy, and owes one to the store. */
     PEER,
     /** Its peer's disk refused some of it. */
     NOWHERE

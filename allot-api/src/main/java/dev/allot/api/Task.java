@@ -3,6 +3,7 @@ package dev.allot.api;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.immutables.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -225,6 +226,16 @@ public record Task(
       return result.peer();
     }
     return peers == null || attempt < 1 || attempt > peers.size() ? null : peers.get(attempt - 1);
+  }
+
+  /** It tells apart two runs that a restore gave one number. Null unless the attempt is listed. */
+  public @Nullable Long startOf(int attempt) {
+    return Stream.ofNullable(earlierAttempts)
+        .flatMap(List::stream)
+        .filter(earlier -> earlier.attempt() == attempt)
+        .map(Attempt::startedAtMs)
+        .findFirst()
+        .orElse(attempt == attempts && result != null ? result.startedAtMs() : null);
   }
 
   /** Whether that peer has this running task, or a part of it. */

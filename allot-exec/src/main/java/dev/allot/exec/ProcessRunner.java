@@ -17,6 +17,8 @@ import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.cell.CellPool;
 import dev.allot.exec.config.ExecConfig;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.OutputKeeper;
+import dev.allot.exec.config.OutputKeeper.Keepers;
 import dev.allot.exec.entry.EnteredCommand;
 import dev.allot.exec.entry.FarRank;
 import dev.allot.exec.health.Check;
@@ -38,6 +40,7 @@ import dev.allot.exec.limit.CpuPriority;
 import dev.allot.exec.limit.ScratchWatch;
 import dev.allot.exec.mount.HiddenPaths;
 import dev.allot.exec.output.FirstAddress;
+import dev.allot.exec.output.HeldOutput;
 import dev.allot.exec.output.OutputStore;
 import dev.allot.exec.output.RunOutput;
 import dev.allot.exec.run.CommandRun;
@@ -134,6 +137,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   private final Supplier<RunSearch> earlierRuns;
   private List<FoundRun> found = List.of();
   private final CompletableFuture<FileSupply> filesKnown = new CompletableFuture<>();
+  private final CompletableFuture<Keepers> keepers = new CompletableFuture<>();
   private final AtomicReference<List<RecoveredRun>> recovered = new AtomicReference<>(List.of());
 
   /** Recovered runs whose files of output have no names yet, which only the worker knows. */
@@ -311,7 +315,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public void leaveForGood() {
-    var _ = filesKnown.thenAccept(FileSupply::leaveForGood);
+    var _ = keepers.thenAccept(known -> known.all().forEach(OutputKeeper::leaveForGood));
   }
 
   private final class Recovered implements RecoveredRun {
@@ -338,7 +342,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
       admitPeer();
       outputs.spare(launch);
       named();
-      return new Attempt(launch, found).go(launch.speed(), onExit);
+      return new Attempt(launch, found).go(launch, onExit);
     }
 
     @Override
@@ -372,7 +376,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     // If it fails, the first real command tries again, and reports the fault.
     Attempt attempt = new Attempt(rehearsal, null).begin();
     attempt.go(
-        1,
+        rehearsal,
         _ -> {
           outputs.forget(rehearsal.taskId(), 0);
           onLaunched.accept(attempt.run.launching().ownMicros());
@@ -382,7 +386,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   @Override
   public Run start(Launch launch, Consumer<Exit> onExit) {
     admitPeer();
-    return new Attempt(launch, null).go(launch.speed(), onExit);
+    return new Attempt(launch, null).go(launch, onExit);
   }
 
   @Override
@@ -414,10 +418,13 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     private final CompletableFuture<Consumer<Exit>> listener = new CompletableFuture<>();
     private final boolean atMostOnce;
     private final boolean awaitsFiles;
+    private final boolean wasFound;
     private boolean begun;
+    private long startedAtMs;
 
     Attempt(Launch launch, @Nullable FoundRun found) {
-      awaitsFiles = found != null && launch.process().files() != null;
+      wasFound = found != null;
+      awaitsFiles = wasFound && launch.process().files() != null;
       atMostOnce = launch.policy().runsAtMostOnce();
       KeptRun kept = found == null ? new KeptRun(background, log) : found.kept;
       kept.setLeft(() -> leavesRuns);
@@ -465,8 +472,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
     }
 
     @Override
-    public Run go(double speed, Consumer<Exit> onExit) {
-      run.go(speed);
+    public Run go(Launch launch, Consumer<Exit> onExit) {
+      startedAtMs = launch.startedAtMs();
+      run.go(launch.speed());
       outputs.begin(output);
       listener.complete(onExit);
       if (!begun) {
@@ -501,7 +509,9 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
     private void report(Exit exit, Consumer<Exit> onExit) {
       outputs.end(output, exit.code() == 0 && !exit.killed());
-      run.keepOutput(outputs, exit, files);
+      // A run that was found may have ended before this peer has got that far.
+      run.keepOutput(
+          outputs, exit, startedAtMs, wasFound ? keepers.join() : keepers.getNow(Keepers.NONE));
       answer(() -> onExit.accept(run.timed(exit)));
     }
   }
@@ -585,9 +595,17 @@ public final class ProcessRunner implements Runner, AutoCloseable {
   }
 
   public void useFileStore(FileSupply supply) {
-    supply.takeOutputFrom(outputs.files());
     files = supply;
     filesKnown.complete(supply);
+  }
+
+  public void copyOutputTo(Keepers given) {
+    given.all().forEach(keeper -> keeper.takeFrom(outputs.files()));
+    keepers.complete(given);
+  }
+
+  public HeldOutput heldOutput() {
+    return outputs.heldForOthers();
   }
 
   @Override
@@ -598,8 +616,8 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public boolean outputAwaitsFileStore() {
-    FileSupply supply = files;
-    return supply != null && supply.outputWaits();
+    OutputKeeper store = keepers.getNow(Keepers.NONE).store();
+    return store != null && store.anyWait();
   }
 
   public List<String> memberTickets() {
@@ -665,8 +683,10 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public boolean outputAwaited() {
-    FileSupply supply = files;
-    return outputs.isAwaited() || (supply != null && supply.owesOutput());
+    // Each must be asked, as it counts its patience from the first question.
+    long owing =
+        keepers.getNow(Keepers.NONE).all().stream().filter(OutputKeeper::holdsExit).count();
+    return owing > 0 || outputs.isAwaited();
   }
 
   @Override

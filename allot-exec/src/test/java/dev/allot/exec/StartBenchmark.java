@@ -63,14 +63,13 @@ final class StartBenchmark {
       throws InterruptedException {
     Runner.Launch launch = TestRunner.launch(STAMP, null);
     Thread.sleep(10);
-    Runner.Prepared prepared =
-        early ? peer.runner.prepare(launch) : (_, onExit) -> peer.runner.start(launch, onExit);
+    Runner.Prepared prepared = early ? peer.runner.prepare(launch) : peer.runner::start;
     // About as long as a commit takes between machines.
     Thread.sleep(6);
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
     Instant asked = Instant.now();
     others.forEach(other -> other.run().setSpeed(1 - 1.0 / others.size()));
-    var _ = prepared.go(1, exit::complete);
+    var _ = prepared.go(launch, exit::complete);
     double startedSeconds = Double.parseDouble(exit.join().output());
     others.forEach(other -> other.run().setSpeed(1));
     others.forEach(TestRunner.Started::measure);

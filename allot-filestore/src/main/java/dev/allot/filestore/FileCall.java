@@ -65,6 +65,10 @@ public sealed interface FileCall {
   @Since(7)
   record PutOutput(EndedStream stream, List<Runner.Output> pieces) implements FileCall {}
 
+  /** Any peer may ask this, of output that the store has not taken. */
+  @Since(8)
+  record HoldOutput(EndedStream stream, List<Runner.Output> pieces) implements FileCall {}
+
   /** The failures that a worker treats apart. */
   @Since(7)
   enum Hitch {

@@ -170,6 +170,7 @@ public final class FileDesk {
       }
       case FileCall.PutOutput(EndedStream stream, List<Runner.Output> pieces) ->
           keep(worker, stream, pieces);
+      case FileCall.HoldOutput _ -> throw forbidden("that call is not for the store");
     };
   }
 
@@ -247,7 +248,7 @@ public final class FileDesk {
     if (task.state() != Task.State.RUNNING
         || task.attempts() < of.attempt()
         || requireNonNullElse(task.members(), List.of(peerOf(task, of.attempt()))).stream()
-            .noneMatch(peer -> isLifeOf(worker, peer))) {
+            .noneMatch(peer -> isLifeOf(pool.view(), worker, peer))) {
       // A worker prepares a command before its claim is committed.
       throw new ApiException(
           ApiError.Code.UNAVAILABLE, "this worker does not have that attempt now");
@@ -270,8 +271,8 @@ public final class FileDesk {
     boolean proven =
         named != null && named.digest() != null && named.digest().equals(stream.digest());
     if (task.acceptedAtMs() != stream.acceptedAtMs()
-        || !Lane.within(task.lane(), worker.lane())
-        || !(proven || isLifeOf(worker, peer) || wasLifeOf(worker, peer))) {
+        || !((proven && Lane.within(task.lane(), worker.lane()))
+            || ranOn(pool, worker, task, stream.attempt()))) {
       throw forbidden("that attempt did not run on this worker");
     }
     if (!output.write(
@@ -295,14 +296,16 @@ public final class FileDesk {
   }
 
   /** The view forgets a life once the next has joined, but its id still tells the credential. */
-  private boolean wasLifeOf(Credential worker, String peer) {
+  static boolean ranOn(PoolFacts pool, Credential worker, Task task, int attempt) {
     View view = pool.view();
+    String peer = peerOf(task, attempt);
     PeerId life = peer.isEmpty() ? PeerId.ANY : new PeerId(HexFormat.fromHexDigitsToLong(peer));
-    return life.mayBeOf(worker) && (view == null || view.member(life) == null);
+    return Lane.within(task.lane(), worker.lane())
+        && (isLifeOf(view, worker, peer)
+            || (life.mayBeOf(worker) && (view == null || view.member(life) == null)));
   }
 
-  private boolean isLifeOf(Credential worker, String peer) {
-    View view = pool.view();
+  private static boolean isLifeOf(@Nullable View view, Credential worker, String peer) {
     return worker.selfMade()
         || (view != null
             && Stream.concat(

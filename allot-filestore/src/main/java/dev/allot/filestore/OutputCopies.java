@@ -1,13 +1,17 @@
 package dev.allot.filestore;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.config.EndedStream;
+import dev.allot.exec.config.OutputKeeper;
 import dev.allot.log.Log;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,15 +21,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one queue of this peer's copies of output. A copy is <em>awaited</em> by its result while the
- * store serves and keeps up, and is <em>owed</em> after that. Awaited ones go first, and lanes take
- * turns with those that they are owed. See journal/where-output-is.md.
+ * The queue of this peer's copies of output for one place. A copy is <em>awaited</em> by its result
+ * while that serves and keeps up, and is <em>owed</em> after that. Awaited ones go first, and lanes
+ * take turns with those that they are owed. See journal/where-output-is.md.
  */
-final class OutputCopies {
+public final class OutputCopies implements OutputKeeper, AutoCloseable {
   static final int THREADS = 16;
   static final long PATIENCE_NANOS = SECONDS.toNanos(5);
 
@@ -33,6 +39,7 @@ final class OutputCopies {
   static final int MOST_OWED = 1 << 16;
 
   private static final long LOOK_MS = 20;
+  private static final long RETRY_MS = 500;
   private static final long LONGEST_PAUSE_SECONDS = 60;
 
   /** A lane that is still unknown after this long has died. */
@@ -55,10 +62,28 @@ final class OutputCopies {
 
   /** Makes the copies. */
   interface Writer {
+    /** False if the pool has no such place, so that nothing is owed. Quick. */
+    default boolean exists() {
+      return true;
+    }
+
     /** False while no try could work. Quick. */
     boolean serves();
 
-    Try write(EndedStream stream);
+    Try write(EndedStream stream, EndedStream.Source source);
+
+    /**
+     * This peer has begun to drain. Returns what else it must copy, or null if it need not wait.
+     */
+    default @Nullable List<EndedStream> leave() throws IOException {
+      return List.of();
+    }
+
+    default String hindrance(EndedStream stream, boolean lacksRoom) {
+      return lacksRoom
+          ? "lane " + stream.lane() + " has used its file_quota"
+          : "the file store does not take them";
+    }
   }
 
   private final class Copy {
@@ -106,6 +131,7 @@ final class OutputCopies {
   private final Ticker ticker;
   private final boolean mayVanish;
   private final Log log;
+  private volatile EndedStream.@Nullable Source source;
 
   // All that follows is guarded by this.
   private final Deque<Copy> awaited = new ArrayDeque<>();
@@ -122,6 +148,7 @@ final class OutputCopies {
   private long askedAtNanos;
   private long exitBeganAtNanos;
   private boolean leaving;
+  private boolean listing;
 
   OutputCopies(
       Writer writer, OwedNotes notes, Executor threads, Ticker ticker, boolean mayVanish, Log log) {
@@ -136,6 +163,48 @@ final class OutputCopies {
     exitBeganAtNanos = askedAtNanos;
   }
 
+  /** It has threads of its own until it is closed. */
+  static OutputCopies start(Writer writer, Path notes, PoolFacts pool, boolean mayVanish, Log log)
+      throws IOException {
+    var threads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("allot-copies-", 1).factory());
+    var owed = new OwedNotes(notes, pool::level, log);
+    var copies = new OutputCopies(writer, owed, threads, Ticker.systemTicker(), mayVanish, log);
+    copies.inherit();
+    var _ =
+        threads.submit(
+            () -> {
+              while (true) {
+                Thread.sleep(RETRY_MS);
+                copies.retry();
+              }
+            });
+    return copies;
+  }
+
+  @Override
+  public void close() {
+    if (threads instanceof ExecutorService own) {
+      own.shutdownNow();
+    }
+  }
+
+  @Override
+  public void takeFrom(EndedStream.Source files) {
+    source = files;
+  }
+
+  @Override
+  public boolean mayVanish() {
+    return mayVanish && writer.exists();
+  }
+
+  /** What was owed before the first view is then dropped, as it would hold every exit. */
+  private boolean serves() {
+    return source != null && (writer.serves() || !writer.exists());
+  }
+
   /** Takes over what an earlier start of this peer owed. */
   void inherit() throws IOException {
     for (EndedStream stream : notes.load()) {
@@ -145,15 +214,18 @@ final class OutputCopies {
     }
   }
 
-  /** Returns those that the store has by now. The others are owed. */
-  List<EndedStream> keep(List<EndedStream> streams) {
+  @Override
+  public List<EndedStream> keep(List<EndedStream> streams) {
+    if (!writer.exists()) {
+      return List.of();
+    }
     List<Copy> copies = streams.stream().map(Copy::new).toList();
     boolean waits;
     synchronized (this) {
       if (working == 0 && owed == 0) {
         movedAtNanos = ticker.read();
       }
-      waits = writer.serves() && !behind;
+      waits = serves() && !behind;
       awaited.addAll(copies);
     }
     if (waits) {
@@ -177,7 +249,7 @@ final class OutputCopies {
     while (!Uninterruptibles.awaitUninterruptibly(copy.tried, LOOK_MS, MILLISECONDS)) {
       synchronized (this) {
         behind |= ticker.read() - copy.askedAtNanos >= PATIENCE_NANOS;
-        if (behind || !writer.serves()) {
+        if (behind || !serves()) {
           return;
         }
       }
@@ -234,9 +306,9 @@ final class OutputCopies {
       Copy current = copy;
       Try how = Try.REFUSED;
       try {
-        how = writer.write(current.stream);
+        how = writer.exists() ? writer.write(current.stream, requireNonNull(source)) : Try.GONE;
       } catch (RuntimeException | OutOfMemoryError e) {
-        log.sayRarely("stored output", "a task's output is not in the file store yet: " + e);
+        log.sayRarely("stored output", "a task's output is not copied yet: " + e);
       }
       if (how == Try.UNKNOWN_LANE && hasDied(current.stream.laneId())) {
         how = Try.GONE;
@@ -282,7 +354,7 @@ final class OutputCopies {
     debt.lacksRoom = how == Try.NO_ROOM_IN_LANE;
     // Each try may take the last room of a nearly full store for a moment.
     debt.pauseSeconds =
-        settled || !writer.serves() ? 0 : Math.min(debt.pauseSeconds + 1, LONGEST_PAUSE_SECONDS);
+        settled || !serves() ? 0 : Math.min(debt.pauseSeconds + 1, LONGEST_PAUSE_SECONDS);
     debt.dueAtNanos = nowNanos + SECONDS.toNanos(debt.pauseSeconds);
     if (debt.copies.isEmpty()) {
       debts.remove(copy.stream.laneId());
@@ -291,7 +363,7 @@ final class OutputCopies {
   }
 
   private @Nullable Copy next() {
-    if (!writer.serves()) {
+    if (!serves()) {
       return null;
     }
     // Owed copies leave half of the threads to results.
@@ -312,20 +384,39 @@ final class OutputCopies {
     return null;
   }
 
-  /** Whether any wait for the store, and not just for room in their lanes. */
-  synchronized boolean anyWait() {
+  @Override
+  public synchronized boolean anyWait() {
     return working > 0
         || !awaited.isEmpty()
         || debts.values().stream().anyMatch(debt -> !debt.lacksRoom && !debt.copies.isEmpty());
   }
 
-  /** Its disk goes with it, so from now on its exit waits for every copy. */
-  synchronized void leaveForGood() {
-    leaving = true;
+  @Override
+  public void leaveForGood() {
+    synchronized (this) {
+      listing = true;
+    }
+    threads.execute(
+        () -> {
+          List<EndedStream> more = List.of();
+          try {
+            more = writer.leave();
+          } catch (IOException e) {
+            log.say("cannot list the output that it holds for other peers: " + e);
+          }
+          var _ = keep(requireNonNullElse(more, List.of()));
+          synchronized (this) {
+            leaving = more != null;
+            listing = false;
+          }
+        });
   }
 
-  /** Whether this peer's exit should wait for copies. An exit asks again and again. */
-  synchronized boolean holdsExit() {
+  @Override
+  public synchronized boolean holdsExit() {
+    if (listing) {
+      return true;
+    }
     long nowNanos = ticker.read();
     if (nowNanos - askedAtNanos >= EXIT_PATIENCE_NANOS) {
       // The store may have been mended during the pause.
@@ -338,7 +429,7 @@ final class OutputCopies {
     askedAtNanos = nowNanos;
     if (leaving) {
       debts.values().stream()
-          .filter(debt -> debt.pauseSeconds > 0 || !writer.serves())
+          .filter(debt -> debt.pauseSeconds > 0 || !serves())
           .filter(debt -> !debt.copies.isEmpty())
           .findFirst()
           .ifPresent(this::explainWait);
@@ -355,11 +446,6 @@ final class OutputCopies {
     log.sayRarely(
         "drain",
         "the drain waits for %d copies of output, such as that of task %s, as %s; `allot drain --within` gives them up"
-            .formatted(
-                owed,
-                first.taskId(),
-                debt.lacksRoom
-                    ? "lane " + first.lane() + " has used its file_quota"
-                    : "the file store does not take them"));
+            .formatted(owed, first.taskId(), writer.hindrance(first, debt.lacksRoom)));
   }
 }

@@ -13,12 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * A file for each copy of output that this peer owes, so that it still owes them after a restart.
  * They are not synced, as the output itself is not.
  */
-record OwedNotes(Path folder, Log log) {
+record OwedNotes(Path folder, IntSupplier level, Log log) {
   private static final JsonMapper JSON = Json.builder().build();
 
   List<EndedStream> load() throws IOException {
@@ -36,7 +37,7 @@ record OwedNotes(Path folder, Log log) {
 
   void add(EndedStream stream) {
     try {
-      Files.write(noteOf(stream), JSON.writeValueAsBytes(stream));
+      Files.write(noteOf(stream), JSON.writeValueAsBytes(stream.atLevel(level.getAsInt())));
     } catch (IOException e) {
       log.sayRarely("owed output", "a restart would forget a copy of output that is owed: " + e);
     }
@@ -47,7 +48,9 @@ record OwedNotes(Path folder, Log log) {
     var _ = noteOf(stream).toFile().delete();
   }
 
+  /** As 0.9.0 names it, which knows no start. */
   private Path noteOf(EndedStream stream) {
-    return folder.resolve(FileSets.digest(stream.toString().getBytes(UTF_8)));
+    String name = stream.atLevel(7).toString().replace(", startedAtMs=null]", "]");
+    return folder.resolve(FileSets.digest(name.getBytes(UTF_8)));
   }
 }

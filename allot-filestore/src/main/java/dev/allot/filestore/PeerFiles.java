@@ -1,12 +1,11 @@
 package dev.allot.filestore;
 
-import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.allot.api.JobInput;
 import dev.allot.env.Runner;
-import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.OutputKeeper;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.files.Collected;
 import dev.allot.files.Depot;
@@ -18,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -50,14 +48,10 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
 
   private final StoredOutput output;
   private final OutputCopies copies;
-  private final boolean mayVanish;
-  private final ExecutorService copiers =
-      Executors.newFixedThreadPool(
-          OutputCopies.THREADS, Thread.ofPlatform().daemon().name("allot-copies-", 1).factory());
 
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().daemon().name("allot-store-chores").factory());
+          2, Thread.ofPlatform().daemon().name("allot-store-chores").factory());
 
   public PeerFiles(Config config, Path cacheFolder, boolean mayVanish, PoolFacts pool, Log log)
       throws IOException {
@@ -66,14 +60,12 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     store = new WatchedStore(config.store(), pool::id, log);
     quotas = new Quotas(store);
     outputs = new JobOutputs(store, pool);
-    this.mayVanish = mayVanish;
     output = new StoredOutput(store, quotas, pool, mayVanish, log);
-    var notes = new OwedNotes(cacheFolder.resolveSibling("owed-output"), log);
-    copies = new OutputCopies(output, notes, copiers, Ticker.systemTicker(), mayVanish, log);
-    copies.inherit();
+    copies =
+        OutputCopies.start(output, cacheFolder.resolveSibling("owed-output"), pool, mayVanish, log);
     tasks = new TaskFiles(new OwnKey(), pool, cacheFolder, config.cacheBytes(), log);
     sweeper = new Sweeper(store, pool, cacheFolder.resolveSibling("held-pins"), log);
-    for (Runnable chore : List.<Runnable>of(store::review, copies::retry, sweeper::review)) {
+    for (Runnable chore : List.<Runnable>of(store::review, sweeper::review)) {
       var _ = chores.scheduleWithFixedDelay(chore, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
     }
   }
@@ -134,44 +126,15 @@ public final class PeerFiles implements FileSupply, AutoCloseable {
     return output;
   }
 
-  @Override
-  public void takeOutputFrom(EndedStream.Source source) {
-    output.takeFrom(source);
-  }
-
-  @Override
-  public boolean mayVanish() {
-    return mayVanish;
-  }
-
-  @Override
-  public List<EndedStream> keepOutput(List<EndedStream> streams) {
-    return copies.keep(streams);
-  }
-
-  @Override
-  public boolean outputWaits() {
-    return copies.anyWait();
-  }
-
-  @Override
-  public void leaveForGood() {
-    if (pool.hasFileStore()) {
-      output.useWholeQuotas();
-      copies.leaveForGood();
-    }
-  }
-
-  @Override
-  public boolean owesOutput() {
-    return copies.holdsExit();
+  public OutputKeeper copies() {
+    return copies;
   }
 
   @Override
   public void close() {
     sweeper.exit.await();
     chores.shutdownNow();
-    copiers.shutdownNow();
+    copies.close();
     tasks.close();
   }
 

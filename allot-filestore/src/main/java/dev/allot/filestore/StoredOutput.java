@@ -2,7 +2,6 @@ package dev.allot.filestore;
 
 import static dev.allot.api.OutputQuery.PIECE_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
@@ -16,7 +15,6 @@ import dev.allot.api.Result;
 import dev.allot.api.Since;
 import dev.allot.api.Task;
 import dev.allot.codec.Codec;
-import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.output.OutputFile;
@@ -27,7 +25,6 @@ import dev.allot.task.TaskId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -47,17 +44,17 @@ public final class StoredOutput implements OutputCopies.Writer {
    * An attempt's object is the digest of this record, and then the record.
    *
    * @param whole names the object that has the bytes, in place of the pieces
-   * @param era the pool's when it was written
+   * @param startedAtMs names the run, which an adoption does not change
    */
   record Copy(
       List<Runner.Output> pieces,
       @Since(6) @Nullable String peer,
       @Since(7) @Nullable LongOutput whole,
-      @Since(8) @Nullable Long era) {
+      @Since(8) @Nullable Long startedAtMs) {
     /**
      * A restored pool gives out attempts again, so the copy may be of a run that it has forgotten.
-     * Another peer shows that only if task and copy are from before the era, as an adoption changes
-     * it too.
+     * Another peer shows that only if the task is from before the era, as an adoption changes it
+     * too.
      */
     boolean isOf(Task task, int attempt, Output.Stream stream, long present) {
       Result result = attempt == task.attempts() ? task.result() : null;
@@ -68,15 +65,11 @@ public final class StoredOutput implements OutputCopies.Writer {
           && peer != null
           && ranOn != null
           && !peer.equals(ranOn)
-          && !(era != null && era == present && idOf(peer).mayShareDiskWith(idOf(ranOn)))) {
+          && !(startedAtMs != null && startedAtMs.equals(task.startOf(attempt)))) {
         return false;
       }
       Output tail = result == null || result.exitCode() == null ? null : result.output(stream, 0);
       return tail == null || pieces.isEmpty() || endsWith(tail);
-    }
-
-    private static PeerId idOf(String peer) {
-      return new PeerId(HexFormat.fromHexDigitsToLong(peer));
     }
 
     private boolean endsWith(Output tail) {
@@ -99,7 +92,6 @@ public final class StoredOutput implements OutputCopies.Writer {
   private final Log log;
   private final boolean mayVanish;
   private final HeapBudget heap = HeapBudget.partOfHeap(HEAP_PARTS);
-  private volatile EndedStream.@Nullable Source source;
   private volatile boolean leaving;
 
   /** Objects that have passed their check. A reader asks for a stream in several pieces. */
@@ -114,25 +106,20 @@ public final class StoredOutput implements OutputCopies.Writer {
     this.log = log;
   }
 
-  void takeFrom(EndedStream.Source files) {
-    source = files;
-  }
-
-  /** As a worker's copies do, since this peer's disk is about to go too. */
-  void useWholeQuotas() {
-    leaving = true;
+  /** Its copies then use whole quotas, as a worker's do, since its disk is about to go too. */
+  @Override
+  public @Nullable List<EndedStream> leave() {
+    leaving = pool.hasFileStore();
+    return leaving ? List.of() : null;
   }
 
   @Override
   public boolean serves() {
-    return source != null
-        && pool.id() != null
-        && (mayVanish || pool.hasFileStore())
-        && store.trouble() == null;
+    return pool.id() != null && (mayVanish || pool.hasFileStore()) && store.trouble() == null;
   }
 
   @Override
-  public OutputCopies.Try write(EndedStream stream) {
+  public OutputCopies.Try write(EndedStream stream, EndedStream.Source source) {
     FileLane lane;
     try {
       lane = pool.lane(stream.laneId());
@@ -142,23 +129,21 @@ public final class StoredOutput implements OutputCopies.Writer {
     long keptBytes = Math.min(stream.bytes(), OutputFile.HEAD_BYTES + OutputFile.RING_BYTES);
     try (var _ = heap.take(stream.laneId(), 2 * keptBytes)) {
       store.confirm();
-      return write(stream, lane) ? OutputCopies.Try.STORED : OutputCopies.Try.GONE;
+      List<Runner.Output> pieces = source.piecesOf(stream.lane(), stream.file()).toList();
+      return write(stream, lane, pieces, pool.self(), mayVanish || leaving)
+          ? OutputCopies.Try.STORED
+          : OutputCopies.Try.GONE;
     } catch (IOException | ApiException e) {
-      log.sayRarely("stored output", "a task's output is only on this peer: " + e.getMessage());
+      log.sayRarely("stored output", "a task's output is not in the file store: " + e.getMessage());
       return e instanceof ApiException
           ? OutputCopies.Try.NO_ROOM_IN_LANE
           : OutputCopies.Try.REFUSED;
     }
   }
 
-  /** Returns false if this peer no longer has the stream. */
-  private boolean write(EndedStream stream, FileLane lane) throws IOException {
-    List<Runner.Output> pieces =
-        requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList();
-    return write(stream, lane, pieces, pool.self(), mayVanish || leaving);
-  }
-
-  /** The same for a stream of that peer. {@code onlyCopy} says that the peer may vanish. */
+  /**
+   * Returns false unless the pieces are the stream. {@code onlyCopy} says that its peer may vanish.
+   */
   boolean write(
       EndedStream stream, FileLane lane, List<Runner.Output> pieces, String peer, boolean onlyCopy)
       throws IOException {
@@ -167,8 +152,8 @@ public final class StoredOutput implements OutputCopies.Writer {
       return false;
     }
     String task = new ObjectKeys(stream.laneId()).outputs(stream.taskId(), stream.acceptedAtMs());
-    Long era = pool.level() >= 8 ? Long.valueOf(pool.era()) : null;
-    var copy = new Copy(pieces, peer, null, era);
+    Long start = stream.atLevel(pool.level()).startedAtMs();
+    var copy = new Copy(pieces, peer, null, start);
     if (digest != null) {
       put(lane, task + digest, joined(pieces), onlyCopy);
       if (!stream.mayRunAgain()) {
@@ -176,7 +161,10 @@ public final class StoredOutput implements OutputCopies.Writer {
       }
       copy =
           new Copy(
-              List.of(), peer, new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE), era);
+              List.of(),
+              peer,
+              new LongOutput(stream.bytes(), digest, LongOutput.Place.STORE),
+              start);
     }
     byte[] record = Codec.PLAIN.encode(copy);
     put(

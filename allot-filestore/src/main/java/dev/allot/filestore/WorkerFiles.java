@@ -1,9 +1,6 @@
 package dev.allot.filestore;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -12,6 +9,7 @@ import dev.allot.api.JobInput;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.OutputKeeper;
 import dev.allot.exec.linux.UnixAccount;
 import dev.allot.files.Collected;
 import dev.allot.files.Depot;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -52,13 +49,9 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
   private final WatchedStore.Silence ofTransfers = new WatchedStore.Silence();
 
   private final NoFileStore none = new NoFileStore();
-  private final ExecutorService copiers =
-      Executors.newFixedThreadPool(
-          OutputCopies.THREADS, Thread.ofPlatform().daemon().name("allot-copies-", 1).factory());
   private final ScheduledExecutorService chores =
-      Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().daemon().name("allot-store-chores").factory());
-  private volatile EndedStream.@Nullable Source source;
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("allot-store-chores").factory());
 
   /** From a failed call until a probe has worked. */
   private volatile boolean away;
@@ -70,12 +63,10 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
     this.pool = pool;
     this.log = log;
     tasks = new TaskFiles(new ThroughPeers(), pool, cacheFolder, cacheBytes, log);
-    var notes = new OwedNotes(cacheFolder.resolveSibling("owed-output"), log);
-    copies = new OutputCopies(new Copier(), notes, copiers, Ticker.systemTicker(), true, log);
-    copies.inherit();
-    for (Runnable chore : List.<Runnable>of(this::probe, copies::retry)) {
-      var _ = chores.scheduleWithFixedDelay(chore, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
-    }
+    copies =
+        OutputCopies.start(
+            new Copier(), cacheFolder.resolveSibling("owed-output"), pool, true, log);
+    var _ = chores.scheduleWithFixedDelay(this::probe, 0, REVIEW_MS, TimeUnit.MILLISECONDS);
   }
 
   private void probe() {
@@ -131,66 +122,39 @@ public final class WorkerFiles implements FileSupply, AutoCloseable {
         : none.collect(launch, folder, seenAs, onWait);
   }
 
-  @Override
-  public void takeOutputFrom(EndedStream.Source files) {
-    source = files;
-  }
-
-  @Override
-  public boolean mayVanish() {
-    return mayHaveStore();
-  }
-
-  @Override
-  public List<EndedStream> keepOutput(List<EndedStream> streams) {
-    return mayHaveStore() ? copies.keep(streams) : List.of();
-  }
-
-  @Override
-  public boolean outputWaits() {
-    return copies.anyWait();
-  }
-
-  @Override
-  public void leaveForGood() {
-    copies.leaveForGood();
-  }
-
-  @Override
-  public boolean owesOutput() {
-    return copies.holdsExit();
+  public OutputKeeper copies() {
+    return copies;
   }
 
   @Override
   public void close() {
     chores.shutdownNow();
-    copiers.shutdownNow();
+    copies.close();
     tasks.close();
   }
 
   private final class Copier implements OutputCopies.Writer {
     @Override
-    public boolean serves() {
-      return source != null && (reachable() || !mayHaveStore());
+    public boolean exists() {
+      return mayHaveStore();
     }
 
     @Override
-    public OutputCopies.Try write(EndedStream stream) {
-      if (!mayHaveStore()) {
-        // It was owed before the first view, and would hold every exit.
-        return OutputCopies.Try.GONE;
-      }
+    public boolean serves() {
+      return reachable();
+    }
+
+    @Override
+    public OutputCopies.Try write(EndedStream stream, EndedStream.Source source) {
+      List<Runner.Output> pieces = source.piecesOf(stream.lane(), stream.file()).toList();
       try {
-        var _ =
-            call(
-                new FileCall.PutOutput(
-                    stream,
-                    requireNonNull(source).piecesOf(stream.lane(), stream.file()).toList()));
+        var _ = call(new FileCall.PutOutput(stream.atLevel(pool.level()), pieces));
         return OutputCopies.Try.STORED;
       } catch (IOException _) {
         return OutputCopies.Try.REFUSED;
       } catch (ApiException e) {
-        log.sayRarely("stored output", "a task's output is only on this peer: " + e.getMessage());
+        log.sayRarely(
+            "stored output", "a task's output is not in the file store: " + e.getMessage());
         return switch (e.error().code()) {
           case TOO_LARGE -> OutputCopies.Try.NO_ROOM_IN_LANE;
           case UNAVAILABLE -> OutputCopies.Try.REFUSED;

@@ -86,7 +86,7 @@ class FileDeskTest extends StoreCase {
                 method.getName().equals("task") ? task : method.invoke(pool, arguments));
     var output = new StoredOutput(store, new Quotas(store), pool, true, log);
     var desk = new FileDesk(this::depot, store, null, output, withTask);
-    var stream = new EndedStream(1, "a", "1", 0, 1, Output.Stream.STDOUT, "f", 1, null, true);
+    var stream = new EndedStream(1, "a", "1", 0, 1, Output.Stream.STDOUT, "f", 1, null, true, null);
     var call = new FileCall.PutOutput(stream, List.of(new Runner.Output(0, new byte[1], true)));
 
     assertThat(desk.serve(worker, call)).isEqualTo(FileCall.Result.DONE);

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoredOutputTest extends StoreCase {
   private static final ObjectKeys KEYS = new ObjectKeys(1);
@@ -41,6 +40,8 @@ class StoredOutputTest extends StoreCase {
 
   /** The lane has room for one of these from stable peers. */
   private static final String LONG = "x".repeat(9_000);
+
+  private static final long STARTED_AT_MS = 77;
 
   private final Map<String, byte[]> printed = new ConcurrentHashMap<>();
   private final AtomicLong nanos = new AtomicLong();
@@ -53,9 +54,7 @@ class StoredOutputTest extends StoreCase {
   }
 
   private StoredOutput output(boolean mayVanish) {
-    var output = new StoredOutput(store, new Quotas(store), pool, mayVanish, log);
-    output.takeFrom(this::read);
-    return output;
+    return new StoredOutput(store, new Quotas(store), pool, mayVanish, log);
   }
 
   /** Each is that of one peer, just after a restart. */
@@ -71,8 +70,9 @@ class StoredOutputTest extends StoreCase {
             return nanos.get();
           }
         };
-    var notes = new OwedNotes(local.resolve("owed"), log);
+    var notes = new OwedNotes(local.resolve("owed"), pool::level, log);
     var copies = new OutputCopies(output, notes, threads, ticker, mayVanish, log);
+    copies.takeFrom(this::read);
     copies.inherit();
     return copies;
   }
@@ -85,7 +85,17 @@ class StoredOutputTest extends StoreCase {
     printed.put(task, text.getBytes(UTF_8));
     return List.of(
         new EndedStream(
-            1, "a", task, 0, 1, STDOUT, task, text.length(), digest(text), mayRunAgain));
+            1,
+            "a",
+            task,
+            0,
+            1,
+            STDOUT,
+            task,
+            text.length(),
+            digest(text),
+            mayRunAgain,
+            STARTED_AT_MS));
   }
 
   private static Task resultOf(String id, long bytes, String digest) {
@@ -171,38 +181,37 @@ class StoredOutputTest extends StoreCase {
     assertThat(stored(adopted)).isNull();
   }
 
-  @Test
-  void soDoesOneThatWasMadeAfterARestoreUntilTheNext() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itOutlastsAForcedRecoveryIfThePoolRemembersItsRunAndNotIfAnotherGotItsNumber(int madeInEra)
+      throws IOException {
     var random = new Random(1);
     level = 8;
     self = PeerId.draw(random, "disk").toString();
-    era = 2;
+    era = madeInEra;
     peer(WORKER).keep(print("1-1-1", LONG, true));
-    String fields = "'attempts': 2, 'peers': ['%1$s', '%1$s']";
-    Task adopted = task("1-1-1", "running", fields.formatted(PeerId.draw(random, "disk")));
-    Task elsewhere = task("1-1-1", "running", fields.formatted(PeerId.draw(random, "other")));
+    String fields =
+        "'attempts': 2, 'peers': ['%1$s', '%1$s'], 'earlier_attempts': [{'attempt': 1, 'started_at_ms': %2$d}]";
+    PeerId heir = PeerId.draw(random, "disk");
+    Task adopted = task("1-1-1", "running", fields.formatted(heir, STARTED_AT_MS));
+    Task runAgain = task("1-1-1", "running", fields.formatted(heir, STARTED_AT_MS + 1));
 
-    assertThat(stored(adopted)).isEqualTo(LONG);
-    assertThat(stored(elsewhere)).isNull();
-    era = 3;
-    assertThat(stored(adopted)).isNull();
+    for (era = 2; era <= 3; era++) {
+      assertThat(stored(adopted)).isEqualTo(LONG);
+      assertThat(stored(runAgain)).isNull();
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "storm-6: a copy does not name its run, so it might be of one that was forgotten",
-      withExceptions = AssertionError.class)
-  void aCopyOfAnAdoptedAttemptThatThePoolRemembersOutlastsAForcedRecovery() throws IOException {
-    var random = new Random(1);
-    level = 8;
-    self = PeerId.draw(random, "disk").toString();
-    peer(WORKER).keep(print("1-1-1", LONG, true));
-    PeerId heir = PeerId.draw(random, "disk");
-    Task adopted =
-        task("1-1-1", "running", "'attempts': 2, 'peers': ['%1$s', '%1$s']".formatted(heir));
+  void theNoteOfAnOwedCopyIsAsTheReleaseBeforeReadsAndNamesIt() throws IOException {
+    level = 7;
+    refuseWrites(1);
+    peer(WORKER).keep(print("1", "text"));
 
-    era = 2;
-    assertThat(stored(adopted)).isEqualTo(LONG);
+    String known =
+        "EndedStream[laneId=1, lane=a, taskId=1, acceptedAtMs=0, attempt=1, stream=STDOUT, file=1, bytes=4, digest=%s, mayRunAgain=false]"
+            .formatted(digest("text"));
+    assertThat(local.resolve("owed").resolve(digest(known))).content().doesNotContain("started");
   }
 
   @Test
@@ -243,7 +252,8 @@ class StoredOutputTest extends StoreCase {
   void aCopyFromLevel6IsServedOnlyForItsOwnRun() throws IOException {
     var _ = print("1", "texttext");
     // Without a digest it is written as level 6 wrote all.
-    peer(WORKER).keep(List.of(new EndedStream(1, "a", "1", 0, 1, STDOUT, "1", 8, null, false)));
+    peer(WORKER)
+        .keep(List.of(new EndedStream(1, "a", "1", 0, 1, STDOUT, "1", 8, null, false, null)));
     assertThat(store.list(KEYS.outputs()))
         .singleElement()
         .matches(o -> o.key().endsWith("_1.stdout"));
@@ -318,7 +328,6 @@ class StoredOutputTest extends StoreCase {
     assertThat(peer.keep(print("1", text))).isEmpty();
     assertThat(peer.keep(print("2", "y".repeat(2 << 20)))).isEmpty();
 
-    output.useWholeQuotas();
     peer.leaveForGood();
     for (int minute = 0; minute < 3; minute++) {
       assertThat(peer.holdsExit()).isTrue();
@@ -430,12 +439,12 @@ class StoredOutputTest extends StoreCase {
     hasTakenStore = false;
     var config = new PeerFiles.Config(new FolderStore(root), 0L);
     try (var peer = new PeerFiles(config, local.resolve("cache"), false, pool, log)) {
-      peer.takeOutputFrom(this::read);
-      peer.keepOutput(print("1", LONG));
-      assertThat(peer.owesOutput()).isTrue();
+      peer.copies().takeFrom(this::read);
+      peer.copies().keep(print("1", LONG));
+      assertThat(peer.copies().holdsExit()).isTrue();
 
       hasTakenStore = true;
-      while (peer.owesOutput()) {
+      while (peer.copies().holdsExit()) {
         Thread.sleep(20);
       }
       assertThat(store.list(KEYS.outputs())).hasSize(1);

@@ -33,7 +33,7 @@ class WorkerFilesTest extends StoreCase {
 
       assertThat(stored).isNotDone();
       assertThat(waits.get()).isTrue();
-      assertThat(files.mayVanish()).isTrue();
+      assertThat(files.copies().mayVanish()).isTrue();
     }
   }
 
@@ -50,14 +50,17 @@ class WorkerFilesTest extends StoreCase {
                 method.getName().equals("view") ? view.get() : method.invoke(pool, arguments));
 
     try (var files = new WorkerFiles(null, folder.resolve("cache"), null, joining, log)) {
-      files.takeOutputFrom((_, _, _) -> null);
-      files.keepOutput(
-          List.of(new EndedStream(1, "a", "1", 0, 1, STDOUT, "1", 4, digest("text"), false)));
-      assertThat(files.owesOutput()).isTrue();
+      files.copies().takeFrom((_, _, _) -> null);
+      files
+          .copies()
+          .keep(
+              List.of(
+                  new EndedStream(1, "a", "1", 0, 1, STDOUT, "1", 4, digest("text"), false, null)));
+      assertThat(files.copies().holdsExit()).isTrue();
 
       view.set(Reflection.newProxy(View.class, (_, _, _) -> null));
 
-      while (files.owesOutput()) {
+      while (files.copies().holdsExit()) {
         Thread.sleep(20);
       }
     }

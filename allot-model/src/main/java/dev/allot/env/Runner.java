@@ -35,7 +35,7 @@ public interface Runner {
    * could see. The launch's speed is ignored.
    */
   default Prepared prepare(Launch launch) {
-    return (speed, onExit) -> start(launch.withSpeed(speed), onExit);
+    return this::start;
   }
 
   /** Launches a command that does nothing, and answers with the microseconds that this took. */
@@ -152,6 +152,7 @@ public interface Runner {
    * @param after the jobs whose success it has waited for
    * @param attemptsSkipped the numbers that are left to attempts which a restore may have forgotten
    * @param crew null unless the task is on several machines
+   * @param startedAtMs as its outcome will say; 0 until it starts
    */
   @Value.Builder
   @Built
@@ -174,7 +175,8 @@ public interface Runner {
       List<String> after,
       int attemptsSkipped,
       Rank rank,
-      @Nullable Crew crew) {
+      @Nullable Crew crew,
+      long startedAtMs) {
     public static final String GPU = "gpu";
 
     /** At full speed. */
@@ -208,11 +210,16 @@ public interface Runner {
           task.job().awaited(WaitKind.SUCCESS),
           0,
           Rank.SURE,
-          null);
+          null,
+          0);
     }
 
     public Launch withSpeed(double first) {
       return copy().speed(first).build();
+    }
+
+    public Launch starting(long atMs, double firstSpeed) {
+      return copy().startedAtMs(atMs).speed(firstSpeed).build();
     }
 
     public Launch inJob(long id) {
@@ -289,8 +296,11 @@ public interface Runner {
 
   /** A command that waits for one of these two calls. If the peer dies first, it never runs. */
   interface Prepared {
-    /** As {@link Runner#start}. A failure in preparing is reported only now, as the exit. */
-    Run go(double speed, Consumer<Exit> onExit);
+    /**
+     * As {@link Runner#start}, but only the launch's speed and start are news. A failure in
+     * preparing is reported only now, as the exit.
+     */
+    Run go(Launch launch, Consumer<Exit> onExit);
 
     default void discard() {}
   }

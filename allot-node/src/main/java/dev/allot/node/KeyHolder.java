@@ -4,6 +4,7 @@ import dev.allot.env.PeerConfig;
 import dev.allot.env.Sealer;
 import dev.allot.filestore.NoFileStore;
 import dev.allot.filestore.PeerFiles;
+import dev.allot.filestore.SecondCopies;
 import dev.allot.node.api.ExecRoutes;
 import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.ImageTags;
@@ -83,12 +84,14 @@ final class KeyHolder implements Front {
       node.own().accept(files);
     }
     node.runner().useFileStore(files == null ? new NoFileStore() : files);
+    SecondCopies copies = node.copyOutput(authority, files == null ? null : files.copies());
     if (!config.workerOnly()) {
       var desk =
           new Desk(
               authority,
               () -> node.facts().onLatestView(followView),
               files == null ? null : files.newDesk(),
+              copies,
               node.log());
       node.network().streams().serveDeskWith(desk::serve);
       Runnable tellDesk =
@@ -154,7 +157,7 @@ final class KeyHolder implements Front {
           if (view == null || node.peer().credential() == null) {
             return;
           }
-          desks.follow(view);
+          desks.follow(view, node.peer().id());
           if (!authority.signsForItself()) {
             authority.signForItself();
             http.serveOnly(left, Routes.NO_API);

@@ -214,10 +214,8 @@ final class TaskRun {
       name(lender);
     }
     if (sleepMs == null) {
-      process =
-          prepared == null
-              ? runner.start(launch.withSpeed(speedOfProcess()), this::end)
-              : prepared.go(speedOfProcess(), this::end);
+      Runner.Launch now = launch.starting(startedAtMs, speedOfProcess());
+      process = prepared == null ? runner.start(now, this::end) : prepared.go(now, this::end);
       process.whenVacated(this::vacate);
     }
     if (ceilingMb < launch.memoryMb()) {
@@ -249,7 +247,7 @@ final class TaskRun {
     askedToKeep = true;
     handle = found.handle();
     vacated = found.saved().ended();
-    process = found.resume(launch.withSpeed(speedOfProcess()), this::end);
+    process = found.resume(launch.starting(startedAtMs, speedOfProcess()), this::end);
     process.whenVacated(this::vacate);
     if (Boolean.TRUE.equals(saved.stoppedAtLimit())) {
       savesItsStop = true;

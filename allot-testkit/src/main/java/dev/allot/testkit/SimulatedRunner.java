@@ -109,10 +109,10 @@ final class SimulatedRunner implements Runner {
       private boolean used;
 
       @Override
-      public Run go(double speed, Consumer<Exit> onExit) {
+      public Run go(Launch now, Consumer<Exit> onExit) {
         discard();
         long preparedMicros = Math.min(loop.nowMicros() - sinceMicros, SPAWN_MICROS - EXEC_MICROS);
-        return spawn(launch, preparedMicros, speed, onExit);
+        return spawn(launch, preparedMicros, now.speed(), onExit);
       }
 
       @Override

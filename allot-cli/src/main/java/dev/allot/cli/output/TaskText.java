@@ -107,7 +107,7 @@ public final class TaskText {
         : ByteSizes.format(stream.bytes())
             + switch (stream.place()) {
               case STORE -> ", in the file store";
-              case PEER -> ", only on its peer when it ended";
+              case PEER -> ", not in the file store when it ended";
               case NOWHERE -> ", of which its peer's disk refused some";
             };
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest that of the bytes which are kept; null if the stream is short, or its file is not
  *     whole
  * @param mayRunAgain whether its attempt may give no result
+ * @param startedAtMs as its attempt's outcome says, which names the run
  */
 @Since(7)
 public record EndedStream(
@@ -28,12 +29,22 @@ public record EndedStream(
     String file,
     long bytes,
     @Nullable String digest,
-    boolean mayRunAgain) {
+    boolean mayRunAgain,
+    @Since(8) @Nullable Long startedAtMs) {
 
   /** For an attempt that has given the result after all, and needs no copy under its number. */
   public EndedStream asResult() {
+    return with(false, startedAtMs);
+  }
+
+  /** As a pool of that level may send and store it. */
+  public EndedStream atLevel(int level) {
+    return level >= 8 ? this : with(mayRunAgain, null);
+  }
+
+  private EndedStream with(boolean again, @Nullable Long start) {
     return new EndedStream(
-        laneId, lane, taskId, acceptedAtMs, attempt, stream, file, bytes, digest, false);
+        laneId, lane, taskId, acceptedAtMs, attempt, stream, file, bytes, digest, again, start);
   }
 
   /** Reads the files of ended streams. */

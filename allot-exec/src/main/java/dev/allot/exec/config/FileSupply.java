@@ -35,36 +35,6 @@ public interface FileSupply {
    */
   Future<Stored> collect(Runner.Launch launch, Path folder, Path seenAs, Runnable onWait);
 
-  /** Says where the streams are that it is to copy, those that it owes from earlier starts too. */
-  default void takeOutputFrom(EndedStream.Source source) {}
-
-  /** Whether even short output must be copied if no result may hold it. */
-  default boolean mayVanish() {
-    return false;
-  }
-
-  /**
-   * Copies these to the store. It blocks while the store serves, for a few seconds at most.
-   *
-   * @return those that the store now has under their digests; the others are owed
-   */
-  default List<EndedStream> keepOutput(List<EndedStream> streams) {
-    return List.of();
-  }
-
-  /** Whether copies of output wait for the store. Quick, and safe on any thread. */
-  default boolean outputWaits() {
-    return false;
-  }
-
-  /** From now on copies may fill their lanes' quotas, and the exit waits for every one. */
-  default void leaveForGood() {}
-
-  /** Whether this peer's exit should wait for copies of output. An exit asks again and again. */
-  default boolean owesOutput() {
-    return false;
-  }
-
   /** Closing it ends the work, removes what is still in its folder, and gives up its disk space. */
   interface Fetch extends AutoCloseable {
     /**

@@ -89,7 +89,7 @@ final class OutputArchive {
   }
 
   /** Finds what earlier starts kept. */
-  synchronized void load() throws IOException {
+  private synchronized void load() throws IOException {
     if (time != null) {
       return;
     }
@@ -156,12 +156,13 @@ final class OutputArchive {
     trim();
   }
 
-  /** Returns null if the file is gone, damaged or another lane's. */
-  Runner.@Nullable Output read(String lane, String name, long offset) {
+  /** Returns null if the file is gone, damaged or not of the lane, if one is given. */
+  Runner.@Nullable Output read(@Nullable String lane, String name, long offset) {
     try {
       Kept kept = find(name);
       // Those of data format 1 lie in no lane's folder.
-      if (kept == null || !List.of(folderOf(lane), folder).contains(kept.shelf.folder)) {
+      if (kept == null
+          || (lane != null && !List.of(folderOf(lane), folder).contains(kept.shelf.folder))) {
         return null;
       }
       try (OutputFile file = OutputFile.open(kept.path())) {
@@ -173,7 +174,13 @@ final class OutputArchive {
     }
   }
 
-  synchronized void expire() {
+  synchronized List<String> names() throws IOException {
+    load();
+    return List.copyOf(byName.keySet());
+  }
+
+  synchronized void expire() throws IOException {
+    load();
     requireNonNull(time).advance();
     if (!mayDelete()) {
       return;

@@ -14,7 +14,7 @@ import dev.allot.api.OutputQuery;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.exec.config.EndedStream;
-import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.OutputKeeper;
 import dev.allot.log.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +55,7 @@ public final class OutputStore implements AutoCloseable {
   }
 
   private final OutputArchive archive;
+  private final HeldOutput others;
   private final OutputDrafts drafts;
   private final AwaitedOutput awaited;
   private final InstantSource clock;
@@ -79,6 +80,8 @@ public final class OutputStore implements AutoCloseable {
     this.log = log;
     awaited = new AwaitedOutput(() -> Instant.EPOCH.plusNanos(inTouch.read()));
     archive = new OutputArchive(folder, budgetBytes, clock);
+    others =
+        new HeldOutput(folder.resolveSibling("held-" + folder.getFileName()), budgetBytes, clock);
     drafts =
         new OutputDrafts(
             running.values(),
@@ -186,9 +189,14 @@ public final class OutputStore implements AutoCloseable {
         });
   }
 
-  /** The files of ended streams. */
+  /** The files of ended streams. Those with no lane are held for other peers. */
   public EndedStream.Source files() {
-    return archive::read;
+    return (lane, file, offset) ->
+        lane.isEmpty() ? others.archive.read(null, file, offset) : archive.read(lane, file, offset);
+  }
+
+  public HeldOutput heldForOthers() {
+    return others;
   }
 
   /**
@@ -196,7 +204,11 @@ public final class OutputStore implements AutoCloseable {
    * Returns where the long ones then are.
    */
   public Map<Output.Stream, LongOutput> offer(
-      RunOutput output, Runner.Exit exit, @Nullable FileSupply files, Runnable beforeCopy) {
+      RunOutput output,
+      Runner.Exit exit,
+      long startedAtMs,
+      OutputKeeper.Keepers keepers,
+      Runnable beforeCopy) {
     if (output.launch().idles()) {
       // Its empty streams would replace the first member's, which have the same names.
       return Map.of();
@@ -206,21 +218,21 @@ public final class OutputStore implements AutoCloseable {
             || (exit.peerFault() != null
                 ? exit.mayHaveRun()
                 : (exit.code() != 0 && output.launch().policy().retriesOrDefault() > 0));
-    boolean evenShort = mayRunAgain && files != null && files.mayVanish();
+    boolean evenShort = mayRunAgain && keepers.all().stream().anyMatch(OutputKeeper::mayVanish);
     if (evenShort) {
       archive(output, false);
     }
     List<EndedStream> ended = new ArrayList<>(0);
     for (Output.Stream stream : Output.Stream.values()) {
       if (evenShort || output.of(stream).isLong()) {
-        ended.add(describe(output, stream, mayRunAgain));
+        ended.add(describe(output, stream, mayRunAgain, startedAtMs));
       }
     }
     if (ended.isEmpty()) {
       return Map.of();
     }
     beforeCopy.run();
-    List<EndedStream> stored = files == null ? List.of() : files.keepOutput(ended);
+    List<EndedStream> stored = keepers.keep(ended);
     Map<Output.Stream, LongOutput> places = new EnumMap<>(Output.Stream.class);
     for (EndedStream each : ended) {
       LongOutput.Place place =
@@ -234,7 +246,8 @@ public final class OutputStore implements AutoCloseable {
     return places;
   }
 
-  private EndedStream describe(RunOutput output, Output.Stream stream, boolean mayRunAgain) {
+  private EndedStream describe(
+      RunOutput output, Output.Stream stream, boolean mayRunAgain, long startedAtMs) {
     Runner.Launch launch = output.launch();
     String name = fileName(launch, stream);
     return new EndedStream(
@@ -249,7 +262,8 @@ public final class OutputStore implements AutoCloseable {
         output.of(stream).isLong() && !output.of(stream).hasGap()
             ? files().digestOf(launch.lane(), name)
             : null,
-        mayRunAgain);
+        mayRunAgain,
+        startedAtMs);
   }
 
   /** Whether a client may be about to read output that has ended, and that no result holds. */
@@ -260,17 +274,18 @@ public final class OutputStore implements AutoCloseable {
   /** Before data format 4, a file was named by its task's id alone. */
   private Runner.@Nullable Output readFile(TaskName task, int attempt, OutputQuery query) {
     String name = fileName(task, attempt, query.stream());
-    return Stream.of(name, name + OutputDrafts.SUFFIX, fileName(task.id(), attempt, query.stream()))
+    String byId = fileName(task.id(), attempt, query.stream());
+    return Stream.of(name, name + OutputDrafts.SUFFIX, byId)
         .map(each -> archive.read(task.lane(), each, query.offset()))
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(null);
+        .orElseGet(() -> others.archive.read(task.lane(), byId, query.offset()));
   }
 
   void expire() {
     try {
-      archive.load();
       archive.expire();
+      others.archive.expire();
     } catch (IOException | UncheckedIOException e) {
       log.say("cannot expire old output: " + e);
     }
@@ -319,7 +334,7 @@ public final class OutputStore implements AutoCloseable {
   }
 
   /** The id may come from a request, so it is encoded to stay one file name. */
-  private static String fileName(String task, int attempt, Output.Stream stream) {
+  static String fileName(String task, int attempt, Output.Stream stream) {
     String suffix = stream == Output.Stream.STDOUT ? ".out" : ".err";
     return URLEncoder.encode(task, UTF_8) + "." + attempt + suffix;
   }

@@ -21,6 +21,7 @@ import dev.allot.exec.cell.Command;
 import dev.allot.exec.cell.ForkServer;
 import dev.allot.exec.cell.Spawn;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.OutputKeeper;
 import dev.allot.exec.entry.Entrance;
 import dev.allot.exec.entry.FarRank;
 import dev.allot.exec.host.CannotRun;
@@ -369,13 +370,15 @@ public final class CommandRun implements Runner.Run, CellPool.Waiter {
     return ending != null ? ending.collected() : staged != null ? staged.collected() : null;
   }
 
-  /** It gives up its room if a copy to the file store takes long. */
-  public void keepOutput(OutputStore outputs, Runner.Exit exit, @Nullable FileSupply store) {
+  /** It gives up its room if a copy takes long. */
+  public void keepOutput(
+      OutputStore outputs, Runner.Exit exit, long startedAtMs, OutputKeeper.Keepers keepers) {
     longOutput =
         outputs.offer(
             output,
             exit,
-            store,
+            startedAtMs,
+            keepers,
             () ->
                 CompletableFuture.delayedExecutor(
                         QUICK_COPY_MS, TimeUnit.MILLISECONDS, Runnable::run)

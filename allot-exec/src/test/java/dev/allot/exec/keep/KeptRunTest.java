@@ -12,11 +12,13 @@ import dev.allot.api.TaskRequest;
 import dev.allot.env.RecoveredRun;
 import dev.allot.env.RunHandle;
 import dev.allot.env.Runner;
+import dev.allot.exec.ManualKeeper;
 import dev.allot.exec.ManualStore;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.cell.CellMaker;
 import dev.allot.exec.config.FileSupply;
+import dev.allot.exec.config.OutputKeeper;
 import dev.allot.exec.entry.Visitor;
 import dev.allot.exec.host.Folders;
 import dev.allot.exec.host.TaskUser;
@@ -141,6 +143,22 @@ class KeptRunTest extends RunnerCase {
 
     assertEnded(task.exit().join(), 0, "");
     assertThat(task.run().collected()).isEqualTo("set");
+  }
+
+  @Test
+  void theOutputOfARunThatEndsBeforeItsPeerHasFullyStartedIsCopiedToo() throws Exception {
+    crash(Kind.PLAIN, LONG_MS, ": >ready; " + AWAIT_GO + "seq 5000");
+    peer = new TestRunner(folder.resolve("pool/peer"), Isolation.NAMESPACES);
+    peer.runner.keepRuns();
+    TestRunner.Started task = resumeEarly();
+    await(() -> task.run().phase() == Runner.Phase.ENDED);
+    Thread.sleep(500);
+
+    var store = new ManualKeeper().servingAsStoreOf(peer);
+    store.copied.complete(List.of());
+
+    assertThat(task.exit().join().code()).isZero();
+    assertThat(store.kept).singleElement().asString().startsWith("1\n2\n");
   }
 
   @Test
@@ -318,6 +336,12 @@ class KeptRunTest extends RunnerCase {
   }
 
   private TestRunner.Started resume() throws IOException {
+    peer.runner.copyOutputTo(OutputKeeper.Keepers.NONE);
+    return resumeEarly();
+  }
+
+  /** As a peer does, which has not yet said where its output goes. */
+  private TestRunner.Started resumeEarly() throws IOException {
     List<RecoveredRun> found = peer.runner.recover();
     assertThat(found).hasSize(1);
     var exit = new CompletableFuture<Runner.Exit>();

@@ -186,7 +186,7 @@ class ForkServerTest extends RunnerCase {
     assertThat(printed("")).isEqualTo("1");
     var exit = new CompletableFuture<Runner.Exit>();
     Runner.Prepared prepared = prepare("time.sleep(0.5)");
-    Runner.Run run = prepared.go(1, exit::complete);
+    Runner.Run run = prepared.go(TestRunner.launch(task("a", "").build(), null), exit::complete);
     run.freeze();
     Thread.sleep(1000);
     assertThat(exit).isNotDone();

@@ -43,7 +43,9 @@ class PreparedTest extends RunnerCase {
   private static TestRunner.Started go(Runner.Prepared prepared) {
     CompletableFuture<Runner.Exit> exit = new CompletableFuture<>();
     return new TestRunner.Started(
-        new TaskName("", "a", null), prepared.go(1, exit::complete), exit);
+        new TaskName("", "a", null),
+        prepared.go(TestRunner.launch(TestRunner.shell("a", ""), null), exit::complete),
+        exit);
   }
 
   @Test

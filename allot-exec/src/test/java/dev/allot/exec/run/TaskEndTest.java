@@ -3,25 +3,19 @@ package dev.allot.exec.run;
 import static dev.allot.exec.TestRunner.assertEnded;
 import static dev.allot.exec.TestRunner.await;
 import static dev.allot.exec.TestRunner.sleepers;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Defaults;
-import com.google.common.reflect.Reflection;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Crew;
 import dev.allot.env.Runner;
+import dev.allot.exec.ManualKeeper;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
-import dev.allot.exec.config.EndedStream;
-import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.isolation.Isolation;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,25 +43,8 @@ class TaskEndTest {
     @Test
     void evenShortOutputIsKeptOfAnAttemptThatMayNotGiveTheResultButOnlyByItsFirstMachine()
         throws InterruptedException {
-      List<String> kept = new CopyOnWriteArrayList<>();
-      var source = new AtomicReference<EndedStream.Source>();
-      peer.runner.useFileStore(
-          Reflection.newProxy(
-              FileSupply.class,
-              (_, method, arguments) -> {
-                if (arguments == null) {
-                  return method.getName().equals("mayVanish");
-                }
-                if (arguments[0] instanceof EndedStream.Source files) {
-                  source.set(files);
-                  return null;
-                }
-                for (Object each : (List<?>) arguments[0]) {
-                  var ended = (EndedStream) each;
-                  kept.add(new String(source.get().read("a", ended.file(), 0).bytes(), UTF_8));
-                }
-                return List.of();
-              }));
+      var store = new ManualKeeper().servingAsStoreOf(peer);
+      store.copied.complete(List.of());
       for (String script : List.of("printf failed; false", "printf succeeded")) {
         peer.run(TestRunner.shell("a", script).toBuilder().retries(1).build());
       }
@@ -83,20 +60,13 @@ class TaskEndTest {
                   .anyMatch(each -> each.info().command().orElse("").endsWith("/allot-member")));
       idle.run().kill();
       idle.exit().join();
-      assertThat(kept).containsExactly("failed", "");
+      assertThat(store.kept).containsExactly("failed", "");
     }
 
     @Test
     void aRunAwaitsTheStoreWhileItsOutputIsCopiedSoThatItsSlotsAreFreed()
         throws InterruptedException {
-      var copied = new CompletableFuture<List<EndedStream>>();
-      peer.runner.useFileStore(
-          Reflection.newProxy(
-              FileSupply.class,
-              (_, method, _) ->
-                  method.getName().equals("keepOutput")
-                      ? copied.join()
-                      : Defaults.defaultValue(method.getReturnType())));
+      var store = new ManualKeeper().servingAsStoreOf(peer);
       TestRunner.Started task = peer.start(TestRunner.shell("a", "seq 5000"));
       try {
         var vacated = new CompletableFuture<Boolean>();
@@ -104,7 +74,7 @@ class TaskEndTest {
         TestRunner.await(vacated::isDone);
         assertThat(task.exit()).isNotDone();
       } finally {
-        copied.complete(List.of());
+        store.copied.complete(List.of());
       }
 
       assertThat(task.exit().join().code()).isZero();

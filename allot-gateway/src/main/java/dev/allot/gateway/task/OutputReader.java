@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.LongOutput;
 import dev.allot.api.Output;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Reply;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches what an attempt printed: from its result if that has it all, or else from its peer. */
@@ -32,6 +34,9 @@ public final class OutputReader {
   private static final long MAX_HOLD_MS = 5_000;
   private static final long FIRST_LOOK_MS = 25;
   private static final long LAST_LOOK_MS = 1_000;
+
+  /** A peer to ask, and the id by which it would know the output. */
+  private record Holder(Member peer, String name) {}
 
   private final WholeViews whole;
   private final RpcClient rpc;
@@ -108,17 +113,29 @@ public final class OutputReader {
             : requireNonNull(requireNonNull(task.result()).peer());
     PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
     OutputQuery exact = query.ofAttempt(attempt, query.waitMs());
-    whole.then(reply, view -> askNext(holders(view, worker).iterator(), task, exact, reply));
+    whole.then(
+        reply,
+        view -> askNext(holders(view, worker, task, exact).iterator(), task, exact, null, reply));
   }
 
+  /** {@code silence} is the answer if no later holder has it. */
   private void askNext(
-      Iterator<Member> holders, Task task, OutputQuery query, Reply<Output> reply) {
+      Iterator<Holder> holders,
+      Task task,
+      OutputQuery query,
+      @Nullable ApiError silence,
+      Reply<Output> reply) {
     int attempt = requireNonNull(query.attempt());
     if (!holders.hasNext()) {
-      answerWithoutWorker(task, attempt, query, reply);
+      if (silence != null) {
+        reply.fail(silence);
+      } else {
+        answerWithoutWorker(task, attempt, query, reply);
+      }
       return;
     }
-    Member holder = holders.next();
+    Holder next = holders.next();
+    Member holder = next.peer();
     PeerId worker = holder.id();
     // A silent peer is likely dead, and the reader should soon hear of the next attempt.
     boolean answers = holder.state() != Member.State.SUSPECT;
@@ -127,21 +144,41 @@ public final class OutputReader {
     rpc.ask(
         worker,
         id ->
-            new CallMessage.ReadOutput(id, new TaskName(task.id(), task.lane(), task.key()), exact),
+            new CallMessage.ReadOutput(
+                id, new TaskName(next.name(), task.lane(), task.key()), exact),
         answers ? holdMs + TIMEOUT_MS : SILENT_PEER_TIMEOUT_MS,
         response -> {
           if (!(response instanceof Response.Printed printed)) {
-            reply.fail(
+            var error =
                 new ApiError(
                     ApiError.Code.UNAVAILABLE,
-                    "peer " + worker + ", which has the output, did not answer"));
+                    "peer " + worker + ", which may have the output, did not answer");
+            askNext(holders, task, query, error, reply);
           } else if (printed.output() != null) {
             Runner.Output piece = printed.output();
             reply.ok(new Output(attempt, piece.offset(), piece.bytes(), piece.ended()));
           } else {
-            askNext(holders, task, query, reply);
+            askNext(holders, task, query, silence, reply);
           }
         });
+  }
+
+  /** The first copy's, and then any stable peer that might have a second. */
+  private static Stream<Holder> holders(View view, PeerId worker, Task task, OutputQuery query) {
+    int attempt = requireNonNull(query.attempt());
+    Result result = attempt == task.attempts() ? task.result() : null;
+    LongOutput named = result == null ? null : result.longOutput(query.stream());
+    Long start = task.startOf(attempt);
+    Stream<Holder> first = holders(view, worker).stream().map(peer -> new Holder(peer, task.id()));
+    if (start == null
+        || view.level() < 8
+        || (named != null && named.place() == LongOutput.Place.STORE)) {
+      return first;
+    }
+    String run = TaskName.runOf(task.id(), start);
+    return Stream.concat(
+        first,
+        view.roster().stable().stream().filter(Member::sound).map(peer -> new Holder(peer, run)));
   }
 
   /**

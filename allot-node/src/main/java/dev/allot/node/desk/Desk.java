@@ -11,6 +11,7 @@ import dev.allot.api.FileSet;
 import dev.allot.env.Credential;
 import dev.allot.filestore.FileCall;
 import dev.allot.filestore.FileDesk;
+import dev.allot.filestore.SecondCopies;
 import dev.allot.log.Log;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
@@ -54,6 +55,7 @@ public final class Desk {
   private final WorkerAuthority authority;
   private final Runnable refreshView;
   private final @Nullable FileDesk files;
+  private final SecondCopies copies;
   private final Log log;
   private final Semaphore strangers = new Semaphore(MOST_STRANGERS);
   private final Semaphore fileTurns = new Semaphore(FILE_TURNS, true);
@@ -65,7 +67,13 @@ public final class Desk {
   private @Nullable View view;
 
   /** {@code refreshView} waits for the pool's latest view, or throws {@link ApiException}. */
-  public Desk(WorkerAuthority authority, Runnable refreshView, @Nullable FileDesk files, Log log) {
+  public Desk(
+      WorkerAuthority authority,
+      Runnable refreshView,
+      @Nullable FileDesk files,
+      SecondCopies copies,
+      Log log) {
+    this.copies = copies;
     this.authority = authority;
     this.refreshView = refreshView;
     this.files = files;
@@ -206,9 +214,12 @@ public final class Desk {
         yield new DeskCall.Verdict(
             null,
             null,
-            files == null
-                ? FileCall.Result.failed(FileCall.Hitch.AWAY, "a stable peer has no --file-store")
-                : files.serve(worker, use));
+            use instanceof FileCall.HoldOutput hold
+                ? copies.hold(worker, hold)
+                : files == null
+                    ? FileCall.Result.failed(
+                        FileCall.Hitch.AWAY, "a stable peer has no --file-store")
+                    : files.serve(worker, use));
       }
     };
   }

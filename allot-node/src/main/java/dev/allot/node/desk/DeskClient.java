@@ -8,6 +8,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.allot.api.ApiException;
 import dev.allot.env.Address;
+import dev.allot.env.PeerId;
 import dev.allot.filestore.FileCall;
 import dev.allot.node.loop.Threads;
 import dev.allot.node.net.Sockets;
@@ -81,14 +82,18 @@ public final class DeskClient implements AutoCloseable {
     this.seeds = seeds;
   }
 
-  /** Call it on the loop. It calls the stable peers that the view trusts. */
+  /** Call it on the loop. It calls the other stable peers that the view trusts. */
   @SuppressWarnings("ReferenceEquality")
-  public void follow(View next) {
+  public void follow(View next, PeerId self) {
     if (next == view) {
       return;
     }
     view = next;
-    trust(next.roster().stable().stream().filter(Member::sound).map(Member::address).toList());
+    trust(
+        next.roster().stable().stream()
+            .filter(peer -> peer.sound() && !peer.id().equals(self))
+            .map(Member::address)
+            .toList());
   }
 
   /** It hangs up on all others. */
@@ -153,7 +158,7 @@ public final class DeskClient implements AutoCloseable {
         Address peer = requireNonNullElseGet(usual, this::nextMember);
         usual = peer;
         try {
-          DeskCall.Verdict verdict = callAgain(peer, keyring.own(), trusted, use);
+          DeskCall.Verdict verdict = callAgain(peer, keyring.ownAsWorker(), trusted, use);
           FileCall.Result result = verdict.files();
           if (result == null) {
             throw new ApiException(requireNonNull(verdict.refusal()));

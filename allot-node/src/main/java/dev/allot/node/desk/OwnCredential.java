@@ -220,7 +220,7 @@ public final class OwnCredential implements PeerTls.Keyring, FileCall.Line, Auto
       return;
     }
     dateMs = peer.dateMs();
-    desks.follow(view);
+    desks.follow(view, peer.id());
     List<String> keys = view.poolConfig().wrappedKeysOrNone();
     if (wrappedKeys != null && !wrappedKeys.equals(keys)) {
       wanted.set(true);

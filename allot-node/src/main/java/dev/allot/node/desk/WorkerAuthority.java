@@ -113,8 +113,12 @@ public final class WorkerAuthority implements PeerTls.Keyring {
 
   @Override
   public Identity own() {
-    Identity poolKey = file.get().getFirst();
-    return signsForItself ? selfMade.getUnchecked(poolKey) : poolKey;
+    return signsForItself ? ownAsWorker() : file.get().getFirst();
+  }
+
+  @Override
+  public Identity ownAsWorker() {
+    return selfMade.getUnchecked(file.get().getFirst());
   }
 
   private static Identity signedWith(Identity poolKey) {

@@ -54,6 +54,11 @@ public final class PeerTls {
   public interface Keyring {
     Identity own();
 
+    /** What it shows at a stable peer's desk. */
+    default Identity ownAsWorker() {
+      return own();
+    }
+
     /** Their fingerprints. */
     List<String> poolKeys();
 

@@ -43,11 +43,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Every move in the life of a {@link Claim}, each with its movement in the ledger. */
 public final class Claims {
+  private static final Set<Outcome.Kind> CUT_SHORT =
+      Set.of(Outcome.Kind.PEER_FAULT, Outcome.Kind.EVICTED, Outcome.Kind.PREEMPTED);
+
   /**
    * A claim that its worker has not confirmed by then is asked about, as its assignment may be
    * lost.
@@ -645,11 +649,13 @@ public final class Claims {
       return null;
     }
     boolean ran = outcome.kind() == Outcome.Kind.RAN;
+    // The copies of its output are known by its worker's word on its start.
+    boolean began = ran || (outcome.startedAtMs() > 0 && CUT_SHORT.contains(outcome.kind()));
     return new Attempt(
         claim.attempts().size(),
         claim.host(),
-        ran ? outcome.startedAtMs() : claim.grantedAtMs(),
-        ran ? outcome.finishedAtMs() : loop.wallMs(),
+        began ? outcome.startedAtMs() : claim.grantedAtMs(),
+        began ? outcome.finishedAtMs() : loop.wallMs(),
         ran ? Integer.valueOf(outcome.exitCode()) : null,
         outcome.reason() == null ? null : CommandText.shortened(outcome.reason()));
   }

@@ -1,0 +1,138 @@
+package dev.allot.filestore;
+
+import static dev.allot.api.Output.Stream.STDOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
+import dev.allot.api.ApiException;
+import dev.allot.api.OutputQuery;
+import dev.allot.api.Task;
+import dev.allot.env.Credential;
+import dev.allot.env.PeerId;
+import dev.allot.env.Runner;
+import dev.allot.env.TaskName;
+import dev.allot.exec.config.EndedStream;
+import dev.allot.exec.output.OutputStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a stable peer holds for others. {@code test_stored_output.py} has the senders. */
+class SecondCopiesTest extends StoreCase {
+  private static final Credential WORKER = new Credential("t", 1, "a", 1);
+  private static final int MIB = 1 << 20;
+
+  private final List<Stable> peers = new ArrayList<>();
+
+  private final class Stable {
+    final OutputStore outputs;
+    final SecondCopies copies;
+
+    Stable(String name, FileCall.Line line) throws IOException {
+      Task task =
+          task(
+              "1",
+              "waiting",
+              "'attempts': 1, 'peers': ['%s']".formatted(PeerId.draw(new Random(1), WORKER)));
+      PoolFacts withTask =
+          Reflection.newProxy(
+              PoolFacts.class,
+              (_, method, arguments) ->
+                  method.getName().equals("task") ? task : method.invoke(pool, arguments));
+      outputs =
+          new OutputStore(
+              Files.createDirectories(local.resolve(name)).resolve("output"),
+              OutputStore.BUDGET_BYTES,
+              InstantSource.system(),
+              Ticker.systemTicker(),
+              log);
+      copies = new SecondCopies(line, outputs.heldForOthers(), withTask, log);
+      peers.add(this);
+    }
+
+    Runner.Output read(String lane, long startedAtMs, long offset) {
+      var piece = new CompletableFuture<Runner.Output>();
+      var name = new TaskName(TaskName.runOf("1", startedAtMs), lane, null);
+      outputs.read(name, OutputQuery.of(1, STDOUT, offset), piece::complete);
+      return piece.join();
+    }
+  }
+
+  @AfterEach
+  void closePeers() {
+    peers.forEach(peer -> peer.outputs.close());
+  }
+
+  private static FileCall.HoldOutput call(long startedAtMs, List<Runner.Output> pieces) {
+    return new FileCall.HoldOutput(
+        new EndedStream(1, "a", "1", 0, 1, STDOUT, "f", 0, null, true, startedAtMs), pieces);
+  }
+
+  private static Runner.Output piece(long offset, int length, boolean ended) {
+    byte[] bytes = new byte[length];
+    new Random(offset).nextBytes(bytes);
+    return new Runner.Output(offset, bytes, ended);
+  }
+
+  @Test
+  void aCopyIsServedOnlyForItsOwnRunAndLaneAndOutlastsARestart() throws IOException {
+    Runner.Output printed = piece(0, 9_000, true);
+    new Stable("s", null).copies.hold(WORKER, call(77, List.of(printed)));
+
+    var restarted = new Stable("s", null);
+    assertThat(restarted.read("a", 77, 0)).usingRecursiveComparison().isEqualTo(printed);
+    assertThat(restarted.read("a", 78, 0)).isNull();
+    assertThat(restarted.read("b", 77, 0)).isNull();
+  }
+
+  @Test
+  void aDrainingPeerHandsOnEveryByteOfACutStreamAndTakesNoMore() throws IOException {
+    List<Runner.Output> pieces =
+        new ArrayList<>(List.of(piece(0, MIB, false), piece(20L * MIB + 5, MIB - 5, false)));
+    for (long mib = 21; mib <= 27; mib++) {
+      pieces.add(piece(mib * MIB, mib < 27 ? MIB : 5, mib == 27));
+    }
+    var heir = new Stable("heir", null);
+    var first =
+        new Stable(
+            "first", call -> heir.copies.hold(Credential.OF_POOL_KEY, (FileCall.HoldOutput) call));
+    first.copies.hold(WORKER, call(77, pieces));
+
+    for (EndedStream held : first.copies.leave()) {
+      assertThat(first.copies.write(held, first.outputs.files()))
+          .isEqualTo(OutputCopies.Try.STORED);
+    }
+
+    long offset = 0;
+    for (Runner.Output sent : pieces) {
+      Runner.Output read = heir.read("a", 77, offset);
+      assertThat(read.offset()).isEqualTo(sent.offset());
+      assertThat(read.bytes()).isEqualTo(sent.bytes());
+      assertThat(read.ended()).isEqualTo(sent.ended());
+      offset = read.offset() + read.bytes().length;
+    }
+    assertThat(first.copies.hold(WORKER, call(78, pieces)).hitch()).isNotNull();
+  }
+
+  @Test
+  void anotherWorkersCopyAndOneOfCountlessPiecesAreRefused() throws IOException {
+    var peer = new Stable("s", null);
+    Runner.Output printed = piece(0, 1, true);
+
+    assertThatThrownBy(
+            () -> peer.copies.hold(new Credential("t", 1, "a", 2), call(77, List.of(printed))))
+        .isInstanceOf(ApiException.class);
+    assertThatThrownBy(() -> peer.copies.hold(WORKER, call(77, Collections.nCopies(99, printed))))
+        .isInstanceOf(ApiException.class);
+    assertThat(peer.read("a", 77, 0)).isNull();
+  }
+}
