@@ -392,6 +392,18 @@ class BackupFilesTest(unittest.TestCase):
         self.allot("backup", "new")
         self.assertEqual(len(objects_of(self.folder / "new")), 3)
 
+    def test_output_that_left_with_a_drained_worker_fails_no_backup(self) -> None:
+        pool = self.found(store=False)
+        addresses = free_addresses(2)
+        self.start_worker(pool, addresses)
+        pool.run(TaskRequest("a", ["seq", "10000"], needs=["w"]))
+        [dropped] = self.folder.glob("data/*/tasks/held-output/*/*")
+        dropped.unlink()
+        self.allot("drain", addresses[0])
+        self.peers[-1].wait(120)
+
+        self.allot("backup", "new")
+
     def test_output_that_expires_during_a_backup_is_no_gap(self) -> None:
         pool = self.found(store=False)
         printer = pool.run(TaskRequest("a", ["seq", "10000"])).id

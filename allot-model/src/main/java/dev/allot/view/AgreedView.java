@@ -228,7 +228,11 @@ public final class AgreedView implements View {
                 expectedBack(member, decree) || mayYetStop(member, decree, next)
                     ? member
                     : member.planning(PlannedStop.none(0)))
-        .filter(member -> isMissed(member) || member.credential() != null)
+        .filter(
+            member ->
+                isMissed(member)
+                    || member.credential() != null
+                    || (level() >= 8 && isDrained(member)))
         .filter(member -> !admitted.hasSuccessorOf(member))
         .filter(member -> !decree.forgets(member.disk()))
         .filter(
@@ -237,6 +241,10 @@ public final class AgreedView implements View {
                     || (member.workerOnly() ? seenWorkers : seen).add(member.state(), 1)
                         < MOST_GONE_LISTED)
         .toList();
+  }
+
+  private static boolean isDrained(Member gone) {
+    return gone.state() == Member.State.DRAINING && !gone.stopping();
   }
 
   private static boolean isMissed(Member gone) {
@@ -438,6 +446,11 @@ public final class AgreedView implements View {
   @Override
   public List<Member> gone() {
     return gone;
+  }
+
+  @Override
+  public List<Member> drained() {
+    return remembered.stream().filter(AgreedView::isDrained).toList();
   }
 
   @Override

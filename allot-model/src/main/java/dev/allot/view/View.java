@@ -60,6 +60,11 @@ public interface View {
     return List.of();
   }
 
+  /** The latest peers that have left for good with their disks, workers too. */
+  default List<Member> drained() {
+    return List.of();
+  }
+
   /** The latest workers that joined by token and were removed. They can still be revoked. */
   default List<Member> formerWorkers() {
     return List.of();

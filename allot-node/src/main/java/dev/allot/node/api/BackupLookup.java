@@ -126,8 +126,7 @@ final class BackupLookup {
     List<PeerId> sure =
         Stream.concat(
                 before.get().members().stream().filter(member -> after.member(member.id()) != null),
-                Stream.concat(after.gone().stream(), after.formerWorkers().stream())
-                    .filter(gone -> gone.state() == Member.State.DRAINING && !gone.stopping()))
+                after.drained().stream())
             .map(Member::id)
             .toList();
     return denied.entrySet().stream()
