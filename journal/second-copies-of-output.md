@@ -1,0 +1,33 @@
+# A stable peer holds a second copy of output
+
+**The problem.** A result holds 4 KiB of each stream. The rest was on one disk whenever the file store had not taken it: in a pool with no store, in an outage, or beyond a lane's room. It went with that disk, even at a drain (Q1).
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hold the result until the store has the copy | [Built and removed](trying-the-last-losses.md). A crash then made 40 of 40 finished tasks `lost`. |
+| Put the output in the result | Not built. Up to 8 MiB a task would pass through three synced logs. |
+| A copy on another worker | Not built. Its room would grow with the pool, but a stolen worker would get other tasks' output. |
+| The shard's owner fetches it after the result | Not built. A change of owner would forget what is owed, and a drain could not tell when to end. |
+| **The peer sends it to a stable peer** | Chosen. |
+
+## The design
+
+It is made of parts that were there. The sender has a second [queue of copies](where-output-is.md#one-queue), so a result waits for the copy for 5 s at most, an owed copy outlasts a restart, and a drain waits for it. The holder takes it at its desk for workers, and checks with the task's shard that the attempt ran on the sender. It keeps it in a second archive of 1 GiB, so that its own tasks' output is not pushed out, and takes none while its shards may need the room. A reader that finds no first copy asks each stable peer. A stable peer that drains hands on all that it holds.
+
+A restored pool gives out an attempt's number again, and the two runs' copies may be on different holders. So a copy is named by its run's start, which the attempt's record has from the same worker. The start is only compared, so no clock need be right. Copies in the store [now bear it too](bugs/earlier-attempts-output-after-a-new-life.md).
+
+It needs level 8, as a stable peer of 0.9.0 knows no such call.
+
+## What it costs
+
+COSTS
+
+## What is left
+
+- The budget is a bound on time too. 5,500 results of 9 KB a second would turn over the copies of nine stable peers in under two minutes, as each counts for 16 KiB. The first copy stays as long as before.
+- A copy is not synced, and is not made again if its holder is lost.
+- An attempt that was lost with its peer has no start on record, so its second copy cannot be found. A stable peer copies no short output of an earlier attempt, as that would add two files to each eviction.
+
+**Tests.** In `test_stored_output.py`, `test_output_from_an_outage_outlasts_its_peers_disk` was expected to fail, and now passes. `test_backup_files.py` drains a worker and then the holder of its copy. `SecondCopiesTest` has the holder's side. We also killed and wiped a worker that had joined by token, with no store and with one that was away. All 12 outputs, of 22 MB together, read as before.
