@@ -1775,7 +1775,7 @@ components:
         place:
           type: string
           enum: [store, peer, nowhere]
-          description: "Where those were when the result was recorded. With `peer`, only the peer that ran it had them, and it copies them to the file store as soon as that takes them. With `nowhere`, its disk refused some."
+          description: "Where those were when the result was recorded. With `peer`, the peer that ran it had them. It has a stable peer hold a copy, and copies them to the file store as soon as that takes them. With `nowhere`, its disk refused some."
     ResultPage:
       type: object
       required: [tasks, next]

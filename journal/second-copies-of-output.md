@@ -20,13 +20,10 @@ A restored pool gives out an attempt's number again, and the two runs' copies ma
 
 It needs level 8, as a stable peer of 0.9.0 knows no such call.
 
-## What it costs
-
-COSTS
-
 ## What is left
 
 - The budget is a bound on time too. 5,500 results of 9 KB a second would turn over the copies of nine stable peers in under two minutes, as each counts for 16 KiB. The first copy stays as long as before.
+- Nothing is copied while an attempt runs.
 - A copy is not synced, and is not made again if its holder is lost.
 - An attempt that was lost with its peer has no start on record, so its second copy cannot be found. A stable peer copies no short output of an earlier attempt, as that would add two files to each eviction.
 

@@ -13,7 +13,7 @@ The trial held each result until the store had its output, as is done for collec
 
 So it trades a log that goes with a disk for a result that goes with any crash, and it stops every pipeline that prints. It cannot help a pool with no store either.
 
-A second copy on a stable peer would lose nothing at first, and was not built. But 5,500 results of 9 KB a second fill the 1 GiB of nine stable peers in three minutes. Output that must not be lost belongs in `--collect`, which does wait.
+A [second copy on a stable peer](second-copies-of-output.md) was built later, and kept. Output that must not be lost belongs in `--collect`, which does wait.
 
 ## Q15: a leftover's exit code
 

@@ -10,10 +10,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Test |
 | --- | --- | --- |
-| Q1 | [Output is lost with a disk.](../trying-the-last-losses.md) | `test_stored_output.py` |
-| storm-6 of 0.9.0, in part | [A copy is withheld after a later setback.](earlier-attempts-output-after-a-new-life.md) | `StoredOutputTest` |
+| Q1, in part | [A running attempt's output is lost with its disk.](../second-copies-of-output.md#what-is-left) | `test_stored_output.py` |
 | phase-5, in part | [Steps inside steps hang a far larger farm.](steps-inside-steps-hang-a-large-farm.md) | `StepFarmTest` |
-| vault-2, in part | [A drained worker's output is a gap in backups.](backups-went-stale-once-output-was-dropped.md) | `test_backup_files.py` |
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
 | warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |

@@ -15,4 +15,6 @@ Only the first would have left the main file stale for a week after any worker h
 
 **Tests.** `test_a_backup_takes_what_the_pool_has_lost_from_the_one_that_it_replaces`, and `test_output_is_a_gap_while_its_peer_is_away_and_not_once_that_has_dropped_it`. The first replaces a test that demanded `.incomplete`.
 
-**Cost.** A backup that could take a lost object from the last one exits with 0, so it no longer tells that the store has lost it. That was always so for a folder. The pool forgets workers that have left, so one that was drained counts as away. `test_output_that_left_with_a_drained_worker_fails_no_backup` shows that, and is expected to fail.
+**Cost.** A backup that could take a lost object from the last one exits with 0, so it no longer tells that the store has lost it. That was always so for a folder.
+
+**Drained workers.** The pool forgot workers that had left, so one that was drained counted as away, and its output as a gap. That output now has a [second copy](../second-copies-of-output.md). For when that has been dropped too, the view remembers the latest 256 workers that left (level 8). `test_output_that_left_with_a_drained_worker_fails_no_backup` failed without that.

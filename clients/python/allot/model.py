@@ -186,7 +186,7 @@ class Submission:
 class LongOutput:
     """A stream that a result does not hold whole.
 
-    `place` is where it was when the result was recorded: in the file "store", only on its "peer",
+    `place` is where it was when the result was recorded: in the file "store", on its "peer",
     which copies it when it can, or "nowhere". `digest` is the SHA-256 of the bytes that are kept.
     """
 

@@ -380,7 +380,9 @@ class BackupFilesTest(unittest.TestCase):
         holder = next(
             peer
             for peer in self.peers
-            if any(self.folder / str(word) == copy.parents[3] for word in cast(list[str], peer.args))
+            if any(
+                self.folder / str(word) == copy.parents[3] for word in cast(list[str], peer.args)
+            )
         )
         self.start_worker(pool, free_addresses(2), stable=True)
         arguments = cast(list[str], holder.args)

@@ -5,6 +5,7 @@ import json
 import subprocess
 import time
 from typing import Any
+from unittest import expectedFailure
 
 from allot import LongOutput, TaskRequest
 
@@ -16,7 +17,7 @@ DIGEST = hashlib.sha256(PRINTED).hexdigest()
 
 
 class OutputCase(PoolTestCase):
-    lanes = "lanes: {a: {weight: 1}}"
+    lanes = "lanes: {a: {weight: 1}, spot: {weight: 1, lost_after: 0s}}"
 
     def setUp(self) -> None:
         super().setUp()
@@ -77,6 +78,20 @@ class LostOutput(OutputCase):
         self.kill_peer(self.index_of_peer(task_id))
         away.rename(self.store)
         self.assertEqual(self.allot("logs", task_id).encode(), PRINTED)
+
+    @expectedFailure  # Q1: nothing is copied while an attempt runs.
+    def test_output_of_a_running_attempt_outlasts_its_peers_disk(self) -> None:
+        command = ["sh", "-c", "seq 5000; exec sleep 600"]
+        [sent] = self.client.submit([TaskRequest("spot", command, at_most_once=True)])
+        task_id = str(sent.id)
+        wait_until(lambda: self.client.task(task_id).state == "running")
+        wait_until(lambda: self.allot("logs", task_id).encode() == PRINTED)
+        self.kill_peer(self.index_of_peer(task_id))
+        self.client.wait(task_id)
+        # Nobody knows whether it had printed more.
+        with self.assertRaises(subprocess.CalledProcessError) as cut:
+            self.allot("logs", task_id)
+        self.assertEqual(cut.exception.output.encode(), PRINTED)
 
     def test_brief_output_outlasts_a_crash_that_ends_its_task(self) -> None:
         command = ["sh", "-c", "echo begun; exec sleep 600"]
