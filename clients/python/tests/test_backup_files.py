@@ -22,6 +22,7 @@ from unittest import mock
 from allot import AllotError, Client, TaskRequest, _backup_files
 from allot._transport import Transport
 from tests.local_pool import LAUNCHER
+from tests.test_executor import wait_until
 
 PRINTED = "".join(f"{n}\n" for n in range(1, 300_001))
 
@@ -376,7 +377,7 @@ class BackupFilesTest(unittest.TestCase):
         printed = self.allot("logs", task.id)
         self.allot("drain", addresses[0])
         self.peers[-1].wait(120)
-        [copy] = self.folder.glob(f"data/*/tasks/held-output/*/{task.id}_*.2.out")
+        copy = next(self.folder.glob(f"data/*/tasks/held-output/*/{task.id}_*.2.out"))
         holder = next(
             peer
             for peer in self.peers
@@ -394,15 +395,36 @@ class BackupFilesTest(unittest.TestCase):
         self.allot("backup", "new")
         self.assertEqual(len(objects_of(self.folder / "new")), 3)
 
+    def test_a_drain_stores_the_output_of_attempts_that_failed_or_crashed(self) -> None:
+        pool = self.found()
+        addresses = free_addresses(2)
+        self.start_worker(pool, addresses, stable=True)
+        script = (
+            "echo try $ALLOT_ATTEMPT; [ $ALLOT_ATTEMPT != 1 ] || sleep 600; [ $ALLOT_ATTEMPT = 3 ]"
+        )
+        request = TaskRequest("a", ["sh", "-c", script], retries=1, needs=["s"], suspend=False)
+        task = str(pool.submit([request])[0].id)
+        wait_until(lambda: pool.task(task).state == "running" and self.allot("logs", task))
+        self.peers[-1].kill()
+        self.start_worker(pool, addresses, stable=True)
+        pool.wait(task)
+
+        self.allot("drain", addresses[0])
+        self.peers[-1].wait(120)
+
+        self.assertIn("try 1\n", self.allot("logs", task, "--attempt=1", code=1))
+        self.assertEqual(self.allot("logs", task, "--attempt=2"), "try 2\n")
+        self.assertEqual(len(list(self.store.glob("lanes/*/output/*_[12].stdout"))), 2)
+
     def test_output_that_left_with_a_drained_worker_fails_no_backup(self) -> None:
         pool = self.found(store=False)
         addresses = free_addresses(2)
         self.start_worker(pool, addresses)
         pool.run(TaskRequest("a", ["seq", "10000"], needs=["w"]))
-        [dropped] = self.folder.glob("data/*/tasks/held-output/*/*")
-        dropped.unlink()
         self.allot("drain", addresses[0])
         self.peers[-1].wait(120)
+        for dropped in self.folder.glob("data/*/tasks/held-output/*/*"):
+            dropped.unlink()
 
         self.allot("backup", "new")
 

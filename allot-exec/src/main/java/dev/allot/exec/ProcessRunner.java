@@ -145,6 +145,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   private volatile boolean keepsRuns;
   private volatile boolean leavesRuns;
+  private volatile boolean drains;
 
   private @Nullable String place;
   private boolean closed;
@@ -315,6 +316,7 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public void leaveForGood() {
+    drains = true;
     var _ = keepers.thenAccept(known -> known.all().forEach(OutputKeeper::leaveForGood));
   }
 
@@ -361,6 +363,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public void rehearse(LongConsumer onLaunched) {
+    if (config.slots() == 0) {
+      // Its launcher would have no cgroups, and be killed at each lapse of the lease.
+      answer(() -> onLaunched.accept(0));
+      return;
+    }
     TaskSpec task = TaskSpec.of(TaskRequest.command("", null, List.of("true")));
     Launch rehearsal =
         Launch.of(
@@ -683,10 +690,11 @@ public final class ProcessRunner implements Runner, AutoCloseable {
 
   @Override
   public boolean outputAwaited() {
+    Keepers known = keepers.getNow(Keepers.NONE);
+    boolean toHand = drains && known.peers() != null && outputs.handOver(known.peers(), background);
     // Each must be asked, as it counts its patience from the first question.
-    long owing =
-        keepers.getNow(Keepers.NONE).all().stream().filter(OutputKeeper::holdsExit).count();
-    return owing > 0 || outputs.isAwaited();
+    long owing = known.all().stream().filter(OutputKeeper::holdsExit).count();
+    return toHand || owing > 0 || outputs.isAwaited();
   }
 
   @Override

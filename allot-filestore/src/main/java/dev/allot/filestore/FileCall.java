@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.allot.api.JobInput;
 import dev.allot.api.Since;
+import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.FileSupply;
@@ -65,9 +66,13 @@ public sealed interface FileCall {
   @Since(7)
   record PutOutput(EndedStream stream, List<Runner.Output> pieces) implements FileCall {}
 
-  /** Any peer may ask this, of output that the store has not taken. */
+  /**
+   * Any peer may ask this, of output that the store has not taken. With no pieces, it asks whether
+   * they are wanted, and the answer has a word if so.
+   */
   @Since(8)
-  record HoldOutput(EndedStream stream, List<Runner.Output> pieces) implements FileCall {}
+  record HoldOutput(PeerId sender, EndedStream stream, List<Runner.Output> pieces)
+      implements FileCall {}
 
   /** The failures that a worker treats apart. */
   @Since(7)

@@ -1,7 +1,6 @@
 package dev.allot.filestore;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -72,11 +71,9 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
 
     Try write(EndedStream stream, EndedStream.Source source);
 
-    /**
-     * This peer has begun to drain. Returns what else it must copy, or null if it need not wait.
-     */
-    default @Nullable List<EndedStream> leave() throws IOException {
-      return List.of();
+    /** This peer has begun to drain. Returns whether that must wait for every copy. Quick. */
+    default boolean leave() {
+      return true;
     }
 
     default String hindrance(EndedStream stream, boolean lacksRoom) {
@@ -148,7 +145,6 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
   private long askedAtNanos;
   private long exitBeganAtNanos;
   private boolean leaving;
-  private boolean listing;
 
   OutputCopies(
       Writer writer, OwedNotes notes, Executor threads, Ticker ticker, boolean mayVanish, Log log) {
@@ -392,31 +388,12 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
   }
 
   @Override
-  public void leaveForGood() {
-    synchronized (this) {
-      listing = true;
-    }
-    threads.execute(
-        () -> {
-          List<EndedStream> more = List.of();
-          try {
-            more = writer.leave();
-          } catch (IOException e) {
-            log.say("cannot list the output that it holds for other peers: " + e);
-          }
-          var _ = keep(requireNonNullElse(more, List.of()));
-          synchronized (this) {
-            leaving = more != null;
-            listing = false;
-          }
-        });
+  public synchronized void leaveForGood() {
+    leaving = writer.leave();
   }
 
   @Override
   public synchronized boolean holdsExit() {
-    if (listing) {
-      return true;
-    }
     long nowNanos = ticker.read();
     if (nowNanos - askedAtNanos >= EXIT_PATIENCE_NANOS) {
       // The store may have been mended during the pause.

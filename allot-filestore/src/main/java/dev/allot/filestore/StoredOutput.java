@@ -108,9 +108,9 @@ public final class StoredOutput implements OutputCopies.Writer {
 
   /** Its copies then use whole quotas, as a worker's do, since its disk is about to go too. */
   @Override
-  public @Nullable List<EndedStream> leave() {
+  public boolean leave() {
     leaving = pool.hasFileStore();
-    return leaving ? List.of() : null;
+    return leaving;
   }
 
   @Override

@@ -31,18 +31,17 @@ class SecondCopiesTest extends StoreCase {
   private static final Credential WORKER = new Credential("t", 1, "a", 1);
   private static final int MIB = 1 << 20;
 
+  private static final PeerId LIFE = PeerId.draw(new Random(1), WORKER);
+
+  private Task task = waitingAfter("'earlier_attempts': [{'attempt': 1, 'started_at_ms': 77}]");
   private final List<Stable> peers = new ArrayList<>();
 
   private final class Stable {
     final OutputStore outputs;
     final SecondCopies copies;
+    final CopyHolder holder;
 
     Stable(String name, FileCall.Line line) throws IOException {
-      Task task =
-          task(
-              "1",
-              "waiting",
-              "'attempts': 1, 'peers': ['%s']".formatted(PeerId.draw(new Random(1), WORKER)));
       PoolFacts withTask =
           Reflection.newProxy(
               PoolFacts.class,
@@ -55,7 +54,8 @@ class SecondCopiesTest extends StoreCase {
               InstantSource.system(),
               Ticker.systemTicker(),
               log);
-      copies = new SecondCopies(line, outputs.heldForOthers(), withTask, log);
+      copies = new SecondCopies(line, withTask, log);
+      holder = new CopyHolder(outputs.heldForOthers(), null, withTask, log);
       peers.add(this);
     }
 
@@ -72,9 +72,13 @@ class SecondCopiesTest extends StoreCase {
     peers.forEach(peer -> peer.outputs.close());
   }
 
+  private static Task waitingAfter(String fields) {
+    return task("1", "waiting", "'attempts': 1, 'peers': ['%s'], %s".formatted(LIFE, fields));
+  }
+
   private static FileCall.HoldOutput call(long startedAtMs, List<Runner.Output> pieces) {
     return new FileCall.HoldOutput(
-        new EndedStream(1, "a", "1", 0, 1, STDOUT, "f", 0, null, true, startedAtMs), pieces);
+        LIFE, new EndedStream(1, "a", "1", 0, 1, STDOUT, "f", 0, null, true, startedAtMs), pieces);
   }
 
   private static Runner.Output piece(long offset, int length, boolean ended) {
@@ -86,7 +90,7 @@ class SecondCopiesTest extends StoreCase {
   @Test
   void aCopyIsServedOnlyForItsOwnRunAndLaneAndOutlastsARestart() throws IOException {
     Runner.Output printed = piece(0, 9_000, true);
-    new Stable("s", null).copies.hold(WORKER, call(77, List.of(printed)));
+    new Stable("s", null).holder.serve(WORKER, call(77, List.of(printed)));
 
     var restarted = new Stable("s", null);
     assertThat(restarted.read("a", 77, 0)).usingRecursiveComparison().isEqualTo(printed);
@@ -95,7 +99,7 @@ class SecondCopiesTest extends StoreCase {
   }
 
   @Test
-  void aDrainingPeerHandsOnEveryByteOfACutStreamAndTakesNoMore() throws IOException {
+  void aDrainingPeerHandsOnEveryByteOfACutStreamAndTakesNoMore() throws Exception {
     List<Runner.Output> pieces =
         new ArrayList<>(List.of(piece(0, MIB, false), piece(20L * MIB + 5, MIB - 5, false)));
     for (long mib = 21; mib <= 27; mib++) {
@@ -104,12 +108,28 @@ class SecondCopiesTest extends StoreCase {
     var heir = new Stable("heir", null);
     var first =
         new Stable(
-            "first", call -> heir.copies.hold(Credential.OF_POOL_KEY, (FileCall.HoldOutput) call));
-    first.copies.hold(WORKER, call(77, pieces));
+            "first", call -> heir.holder.serve(Credential.OF_POOL_KEY, (FileCall.HoldOutput) call));
+    first.holder.serve(WORKER, call(77, pieces));
 
-    for (EndedStream held : first.copies.leave()) {
-      assertThat(first.copies.write(held, first.outputs.files()))
-          .isEqualTo(OutputCopies.Try.STORED);
+    self = LIFE.toString();
+    var sender =
+        new OutputCopies.Writer() {
+          @Override
+          public boolean serves() {
+            return true;
+          }
+
+          @Override
+          public OutputCopies.Try write(EndedStream stream, EndedStream.Source source) {
+            return first.copies.write(stream, source);
+          }
+        };
+    try (var queue = OutputCopies.start(sender, local.resolve("owed"), pool, false, log)) {
+      queue.takeFrom(first.outputs.files());
+      queue.leaveForGood();
+      while (first.outputs.handOver(queue, Runnable::run) || queue.holdsExit()) {
+        Thread.sleep(20);
+      }
     }
 
     long offset = 0;
@@ -120,7 +140,24 @@ class SecondCopiesTest extends StoreCase {
       assertThat(read.ended()).isEqualTo(sent.ended());
       offset = read.offset() + read.bytes().length;
     }
-    assertThat(first.copies.hold(WORKER, call(78, pieces)).hitch()).isNotNull();
+    assertThat(first.holder.serve(WORKER, call(78, pieces)).hitch()).isNotNull();
+  }
+
+  @Test
+  void aFileThatADrainFindsCountsOnlyIfItsAttemptRanOnThatDiskAndHasEnded() throws IOException {
+    var peer = new Stable("s", null);
+    EndedStream found = EndedStream.handedOver("1", 1, STDOUT, "f", null);
+    List<Runner.Output> pieces = List.of(piece(0, 9, false));
+    PeerId other = PeerId.draw(new Random(1), "another disk");
+
+    peer.holder.serve(Credential.OF_POOL_KEY, new FileCall.HoldOutput(other, found, pieces));
+    assertThat(peer.read("a", 77, 0)).isNull();
+    var own = new FileCall.HoldOutput(LIFE, found, pieces);
+    peer.holder.serve(WORKER, own);
+    assertThat(peer.read("a", 77, 0).bytes()).hasSize(9);
+
+    task = waitingAfter("'earlier_attempts': []");
+    assertThatThrownBy(() -> peer.holder.serve(WORKER, own)).hasMessageContaining("not recorded");
   }
 
   @Test
@@ -129,9 +166,9 @@ class SecondCopiesTest extends StoreCase {
     Runner.Output printed = piece(0, 1, true);
 
     assertThatThrownBy(
-            () -> peer.copies.hold(new Credential("t", 1, "a", 2), call(77, List.of(printed))))
+            () -> peer.holder.serve(new Credential("t", 1, "a", 2), call(77, List.of(printed))))
         .isInstanceOf(ApiException.class);
-    assertThatThrownBy(() -> peer.copies.hold(WORKER, call(77, Collections.nCopies(99, printed))))
+    assertThatThrownBy(() -> peer.holder.serve(WORKER, call(77, Collections.nCopies(99, printed))))
         .isInstanceOf(ApiException.class);
     assertThat(peer.read("a", 77, 0)).isNull();
   }

@@ -43,8 +43,7 @@ sealed interface Front permits KeyHolder, TokenWorker {
     }
 
     /** The second copies have lines of their own, which a failing store must not hold up. */
-    SecondCopies copyOutput(PeerTls.Keyring keyring, @Nullable OutputKeeper store)
-        throws IOException {
+    void copyOutput(PeerTls.Keyring keyring, @Nullable OutputKeeper store) throws IOException {
       var desks = new DeskClient(config.listen(), config.join());
       own.accept(desks);
       Runnable followView =
@@ -55,14 +54,11 @@ sealed interface Front permits KeyHolder, TokenWorker {
             }
           };
       loop.execute(() -> loop.closeEveryTurnWith(followView));
-      var second =
-          new SecondCopies(
-              call -> desks.useFiles(keyring, call), runner.heldOutput(), facts(), log);
+      var second = new SecondCopies(call -> desks.useFiles(keyring, call), facts(), log);
       OutputCopies copies =
           second.start(cacheFolder().resolveSibling("owed-copies"), config.workerOnly());
       own.accept(copies);
       runner.copyOutputTo(new OutputKeeper.Keepers(store, copies));
-      return second;
     }
 
     List<Route> routesOfWorker() {

@@ -2,9 +2,9 @@ package dev.allot.node;
 
 import dev.allot.env.PeerConfig;
 import dev.allot.env.Sealer;
+import dev.allot.filestore.CopyHolder;
 import dev.allot.filestore.NoFileStore;
 import dev.allot.filestore.PeerFiles;
-import dev.allot.filestore.SecondCopies;
 import dev.allot.node.api.ExecRoutes;
 import dev.allot.node.api.FileRoutes;
 import dev.allot.node.api.ImageTags;
@@ -84,14 +84,18 @@ final class KeyHolder implements Front {
       node.own().accept(files);
     }
     node.runner().useFileStore(files == null ? new NoFileStore() : files);
-    SecondCopies copies = node.copyOutput(authority, files == null ? null : files.copies());
+    node.copyOutput(authority, files == null ? null : files.copies());
     if (!config.workerOnly()) {
       var desk =
           new Desk(
               authority,
               () -> node.facts().onLatestView(followView),
               files == null ? null : files.newDesk(),
-              copies,
+              new CopyHolder(
+                  node.runner().heldOutput(),
+                  files == null ? null : files.output(),
+                  node.facts(),
+                  node.log()),
               node.log());
       node.network().streams().serveDeskWith(desk::serve);
       Runnable tellDesk =

@@ -71,7 +71,7 @@ record TokenWorker(OwnCredential credential, NodeConfig.Joining options) impleme
             credential, node.cacheFolder(), options.cacheBytes(), node.facts(), node.log());
     node.own().accept(files);
     node.runner().useFileStore(files);
-    var _ = node.copyOutput(credential, files.copies());
+    node.copyOutput(credential, files.copies());
 
     String probes = "";
     if (config.http().port() != 0) {

@@ -1,5 +1,6 @@
 package dev.allot.exec.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.allot.api.Output;
@@ -31,6 +32,17 @@ public record EndedStream(
     @Nullable String digest,
     boolean mayRunAgain,
     @Since(8) @Nullable Long startedAtMs) {
+
+  /** For a file that a draining peer finds, of which it knows only the name. */
+  public static EndedStream handedOver(
+      String taskId, int attempt, Output.Stream stream, String file, @Nullable Long startedAtMs) {
+    return new EndedStream(0, "", taskId, 0, attempt, stream, file, 0, null, false, startedAtMs);
+  }
+
+  @JsonIgnore
+  public boolean isHandedOver() {
+    return lane.isEmpty();
+  }
 
   /** For an attempt that has given the result after all, and needs no copy under its number. */
   public EndedStream asResult() {

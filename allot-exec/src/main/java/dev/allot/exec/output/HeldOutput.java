@@ -1,7 +1,6 @@
 package dev.allot.exec.output;
 
 import com.google.common.util.concurrent.Striped;
-import dev.allot.api.Output;
 import dev.allot.env.Room;
 import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
@@ -14,26 +13,26 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** The second copies that a stable peer holds for others. They have a budget of their own. */
 public final class HeldOutput {
-  private static final Pattern NAME = Pattern.compile("(.+)_(-?[0-9]+)\\.([0-9]+)\\.(out|err)");
-
   /** A copy that is sent again may meet its first try. */
   private final Striped<Lock> writing = Striped.lock(64);
 
   final OutputArchive archive;
+  volatile boolean leaving;
 
   HeldOutput(Path folder, long budgetBytes, InstantSource clock) {
     archive = new OutputArchive(folder, budgetBytes, clock);
     archive.beginExpiry();
   }
 
-  /** Returns false if the shards may need the room. The pieces must be in order. */
+  /** Returns false if this peer drains, or its shards may need the room. */
   public boolean hold(String lane, EndedStream of, long startedAtMs, List<Runner.Output> pieces)
       throws IOException {
+    if (leaving) {
+      return false;
+    }
     String name =
         OutputStore.fileName(TaskName.runOf(of.taskId(), startedAtMs), of.attempt(), of.stream());
     Lock lock = writing.get(name);
@@ -64,27 +63,5 @@ public final class HeldOutput {
     } finally {
       lock.unlock();
     }
-  }
-
-  /** Each has only what names it, as its next holder looks up the rest. */
-  public List<EndedStream> all() throws IOException {
-    return archive.names().stream()
-        .map(NAME::matcher)
-        .filter(Matcher::matches)
-        .map(
-            name ->
-                new EndedStream(
-                    0,
-                    "",
-                    name.group(1),
-                    0,
-                    Integer.parseInt(name.group(3)),
-                    name.group(4).equals("out") ? Output.Stream.STDOUT : Output.Stream.STDERR,
-                    name.group(),
-                    0,
-                    null,
-                    false,
-                    Long.valueOf(name.group(2))))
-        .toList();
   }
 }

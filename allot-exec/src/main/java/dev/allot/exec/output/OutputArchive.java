@@ -79,6 +79,9 @@ final class OutputArchive {
 
   private volatile boolean knowsOpenFiles;
 
+  /** The files that would go with this disk, as far as this process knows. */
+  final Set<String> unsent = ConcurrentHashMap.newKeySet();
+
   /** Null until it is loaded. A file's time is a reading of this. */
   private @Nullable RunningTime time;
 
@@ -174,9 +177,17 @@ final class OutputArchive {
     }
   }
 
-  synchronized List<String> names() throws IOException {
+  /** The caller answers for them from now on. A draft counts only if its stream has no file. */
+  synchronized List<String> takeUnsent(int most) throws IOException {
     load();
-    return List.copyOf(byName.keySet());
+    List<String> taken = unsent.stream().limit(most).toList();
+    taken.forEach(unsent::remove);
+    return taken.stream()
+        .filter(
+            name ->
+                !name.endsWith(OutputDrafts.SUFFIX)
+                    || !byName.containsKey(name.replace(OutputDrafts.SUFFIX, "")))
+        .toList();
   }
 
   synchronized void expire() throws IOException {
@@ -212,6 +223,7 @@ final class OutputArchive {
 
   private void remember(Kept kept) {
     byName.put(kept.name, kept);
+    unsent.add(kept.name);
     kept.shelf.oldestFirst.addLast(kept);
     kept.shelf.bytes += kept.bytes;
     keptBytes += kept.bytes;
@@ -225,6 +237,7 @@ final class OutputArchive {
       shelves.remove(kept.shelf.folder);
     }
     byName.remove(kept.name);
+    unsent.remove(kept.name);
   }
 
   private void dropOldest(Shelf shelf) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -56,6 +58,7 @@ public final class OutputStore implements AutoCloseable {
 
   private final OutputArchive archive;
   private final HeldOutput others;
+  private final HandOver handOver;
   private final OutputDrafts drafts;
   private final AwaitedOutput awaited;
   private final InstantSource clock;
@@ -82,6 +85,7 @@ public final class OutputStore implements AutoCloseable {
     archive = new OutputArchive(folder, budgetBytes, clock);
     others =
         new HeldOutput(folder.resolveSibling("held-" + folder.getFileName()), budgetBytes, clock);
+    handOver = new HandOver(List.of(archive, others.archive), log);
     drafts =
         new OutputDrafts(
             running.values(),
@@ -189,10 +193,23 @@ public final class OutputStore implements AutoCloseable {
         });
   }
 
-  /** The files of ended streams. Those with no lane are held for other peers. */
+  /** The files of ended streams. With no lane, those that it holds for others too. */
   public EndedStream.Source files() {
-    return (lane, file, offset) ->
-        lane.isEmpty() ? others.archive.read(null, file, offset) : archive.read(lane, file, offset);
+    return (lane, file, offset) -> {
+      Runner.Output own = archive.read(Strings.emptyToNull(lane), file, offset);
+      return own == null && lane.isEmpty() ? others.archive.read(null, file, offset) : own;
+    };
+  }
+
+  /**
+   * For a drain, which asks again and again. Returns whether some output is yet to be given to the
+   * keeper. It does not block.
+   */
+  public boolean handOver(OutputKeeper keeper, Executor threads) {
+    others.leaving = true;
+    // Short output gets its file only once its result is overdue.
+    boolean toCome = !held.isEmpty();
+    return handOver.goOn(keeper, threads) || toCome;
   }
 
   public HeldOutput heldForOthers() {
@@ -233,6 +250,7 @@ public final class OutputStore implements AutoCloseable {
     }
     beforeCopy.run();
     List<EndedStream> stored = keepers.keep(ended);
+    stored.forEach(each -> archive.unsent.remove(each.file()));
     Map<Output.Stream, LongOutput> places = new EnumMap<>(Output.Stream.class);
     for (EndedStream each : ended) {
       LongOutput.Place place =

@@ -9,9 +9,9 @@ import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.FileSet;
 import dev.allot.env.Credential;
+import dev.allot.filestore.CopyHolder;
 import dev.allot.filestore.FileCall;
 import dev.allot.filestore.FileDesk;
-import dev.allot.filestore.SecondCopies;
 import dev.allot.log.Log;
 import dev.allot.node.tls.PeerTls;
 import dev.allot.node.tls.Pem;
@@ -55,7 +55,7 @@ public final class Desk {
   private final WorkerAuthority authority;
   private final Runnable refreshView;
   private final @Nullable FileDesk files;
-  private final SecondCopies copies;
+  private final CopyHolder copies;
   private final Log log;
   private final Semaphore strangers = new Semaphore(MOST_STRANGERS);
   private final Semaphore fileTurns = new Semaphore(FILE_TURNS, true);
@@ -71,7 +71,7 @@ public final class Desk {
       WorkerAuthority authority,
       Runnable refreshView,
       @Nullable FileDesk files,
-      SecondCopies copies,
+      CopyHolder copies,
       Log log) {
     this.copies = copies;
     this.authority = authority;
@@ -215,7 +215,7 @@ public final class Desk {
             null,
             null,
             use instanceof FileCall.HoldOutput hold
-                ? copies.hold(worker, hold)
+                ? copies.serve(worker, hold)
                 : files == null
                     ? FileCall.Result.failed(
                         FileCall.Hitch.AWAY, "a stable peer has no --file-store")
