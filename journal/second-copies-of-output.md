@@ -14,17 +14,30 @@
 
 ## The design
 
-It is made of parts that were there. The sender has a second [queue of copies](where-output-is.md#one-queue), so a result waits for the copy for 5 s at most, an owed copy outlasts a restart, and a drain waits for it. The holder takes it at its desk for workers, and checks with the task's shard that the attempt ran on the sender. It keeps it in a second archive of 1 GiB, so that its own tasks' output is not pushed out, and takes none while its shards may need the room. A reader that finds no first copy asks each stable peer. A stable peer that drains hands on all that it holds.
+It is made of parts that were there. The sender has a second [queue of copies](where-output-is.md#one-queue), so a result waits for the copy for 5 s at most, an owed copy outlasts a restart, and a drain waits for it. The holder takes it at its desk for workers, and checks with the task's shard that the attempt ran on the sender. It keeps it in a second archive of 1 GiB, so that its own tasks' output is not pushed out, and takes none while its shards may need the room. A reader that finds no first copy asks each stable peer.
 
 A restored pool gives out an attempt's number again, and the two runs' copies may be on different holders. So a copy is named by its run's start, which the attempt's record has from the same worker. The start is only compared, so no clock need be right. Copies in the store [now bear it too](bugs/earlier-attempts-output-after-a-new-life.md).
 
+A drain [hands over](bugs/drain-left-earlier-attempts-behind.md) all else that is on its disk in the same way, the copies that it holds too.
+
 It needs level 8, as a stable peer of 0.9.0 knows no such call.
+
+## What it costs
+
+Nothing, for output that a result holds or the store takes. Three stable peers and a worker of eight slots shared three cores, with no store. Each figure is the last of several rounds in one pool.
+
+| Each task prints | Tasks a second, before | Now | The stable peers' CPU for each, before | Now |
+| --- | --- | --- | --- | --- |
+| 9 KB | 683 | 504 | 1.0 ms | 2.3 ms |
+| 1.3 MB | 172 | 118 | 4.0 ms | 8.0 ms |
+
+So a large pool whose tasks print much should have a store, to which workers with its key write by themselves. Each stable peer also needs 1 GiB more of disk.
 
 ## What is left
 
 - The budget is a bound on time too. 5,500 results of 9 KB a second would turn over the copies of nine stable peers in under two minutes, as each counts for 16 KiB. The first copy stays as long as before.
 - Nothing is copied while an attempt runs.
 - A copy is not synced, and is not made again if its holder is lost.
-- An attempt that was lost with its peer has no start on record, so its second copy cannot be found. A stable peer copies no short output of an earlier attempt, as that would add two files to each eviction.
+- Until its peer drains, an attempt that was lost has no second copy that can be found, as no start of its worker's is on record. Nor has a stable peer's short output of an earlier attempt, as that would add two files to each eviction.
 
 **Tests.** In `test_stored_output.py`, `test_output_from_an_outage_outlasts_its_peers_disk` was expected to fail, and now passes. `test_backup_files.py` drains a worker and then the holder of its copy. `SecondCopiesTest` has the holder's side. We also killed and wiped a worker that had joined by token, with no store and with one that was away. All 12 outputs, of 22 MB together, read as before.

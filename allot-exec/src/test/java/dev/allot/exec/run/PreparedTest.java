@@ -9,6 +9,9 @@ import dev.allot.env.Runner;
 import dev.allot.env.TaskName;
 import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
+import dev.allot.exec.account.TaskUsers;
+import dev.allot.exec.cell.CellMaker;
+import dev.allot.exec.config.TaskLimits;
 import dev.allot.exec.host.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +49,19 @@ class PreparedTest extends RunnerCase {
         new TaskName("", "a", null),
         prepared.go(TestRunner.launch(TestRunner.shell("a", ""), null), exit::complete),
         exit);
+  }
+
+  @Test
+  void aPeerWithNoSlotsStartsNoProcessToRehearse() throws IOException {
+    var means = new TestRunner.Means(isolation(), false);
+    try (var idle =
+        new TestRunner(folder.resolve("idle"), means, TaskUsers.DEFAULT, TaskLimits.DEFAULT, 0)) {
+      var rehearsed = new CompletableFuture<Long>();
+      idle.runner.rehearse(rehearsed::complete);
+      rehearsed.join();
+
+      assertThat(Folders.list(idle.data.resolve("tasks"))).noneMatch(CellMaker::isCellsFolder);
+    }
   }
 
   @Test
