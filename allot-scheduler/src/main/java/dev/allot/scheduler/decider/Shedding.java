@@ -38,7 +38,8 @@ final class Shedding {
 
   void tick(long nowMs) {
     Evictable lane = victims.standingOf(order.lane);
-    double due = pool.due(order.lane);
+    // It starts tasks up to this, so it would evict and start them again without end.
+    double due = pool.due(order.lane) * pool.stretch(order.lane);
     if (lane == null
         || lane.serving() <= TOLERATED * due
         || !(outrunsSlowing(due) || fillsWantedCap())) {

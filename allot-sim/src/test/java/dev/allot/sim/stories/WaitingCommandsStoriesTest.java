@@ -7,6 +7,7 @@ import static dev.allot.sim.stories.Stage.sleep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.allot.api.Lanes;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
@@ -126,6 +127,21 @@ class WaitingCommandsStoriesTest {
     stage.world.runForMs(WINDOW_MS);
 
     assertThat(part(stage, "batch", "web", WINDOW_MS)).isCloseTo(0.25, withinPercentage(5));
+  }
+
+  /** The first lane's sleeps raise the others' dues, and nobody gains by evicting those. */
+  @Test
+  void aPreemptibleLaneLosesNoWorkWithinItsRaisedDue() {
+    Lanes.Node spot = lane(1).withPreemptible(true);
+    Stage stage = new Stage(4, Map.of("first", lane(1), "a", spot, "b", spot), peers(3, 8));
+    stage.submit(14, command("first", "sleep", 590, 1));
+    stage.world.runForMs(2_000);
+    stage.submit(100, command("a", "sleep", 100, 1));
+    stage.submit(100, command("b", "sleep", 100, 1));
+    stage.world.runForMs(95_000);
+
+    assertThat(stage.runs(run -> run.toMs() < Long.MAX_VALUE).size()).isLessThan(10);
+    assertThat(slotsHeld(stage, "a", 10_000)).as("sure of 8").isGreaterThan(12);
   }
 
   @Test
