@@ -65,7 +65,7 @@ final class Standby {
   /** The queue's own fit may still name places in the ring of the view before. */
   private static boolean suitsAll(Shape shape, Ring ring) {
     Ring.Fit fit = ring.fit(shape);
-    return fit.peers() > 0 && fit.places().stream().anyMatch(place -> suits(shape, ring.at(place)));
+    return fit.peers() > 0 && fit.places().stream().allMatch(place -> suits(shape, ring.at(place)));
   }
 
   /** To keep the peer must waste little more than one task's devices. */
@@ -80,6 +80,6 @@ final class Standby {
     boolean sends = silentMs < Math.min(GIVEN_UP_MS, sendingMs);
     double rounding = Math.min(0.5, MOST_ROUNDING * peers);
     double spare = Math.clamp(MOST_SPARE * peers, rounding, Math.sqrt(load) + 0.5);
-    return worthKeeping && sends ? (long) (load + Math.max(1, spare)) : 0;
+    return worthKeeping && sends ? (long) (load + spare) : 0;
   }
 }
