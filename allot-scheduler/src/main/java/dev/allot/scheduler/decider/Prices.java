@@ -173,10 +173,6 @@ final class Prices {
       // Its own count may not have this peer's latest speeds yet.
       double fill = Math.max(other.fill(), given / due - other.behindMs() / LaneAccount.REPAID_MS);
       double yields = modest && !bid.guaranteed() ? 0 : (fill - level) * due;
-      if (!queue.slowable && width > tenants.slots() && other.demand() > pool.sureShares().of(tenants.lane())) {
-        supply += given;
-        continue;
-      }
       // A lane that is worse off has the first right to the idle slots, too.
       supply += Math.clamp(yields, -slowed, stops && strands(other, slowed, width) ? 0 : given);
     }
