@@ -143,9 +143,6 @@ final class Prices {
                 - (queue.fluid() ? 0 : account.starved());
     double supply = occupancy.idleSlots();
     boolean stops = stops(peer, occupancy);
-    if (stops && !queue.slowable && !bid.brief()) {
-      return -1;
-    }
     double harm = stops ? LAST_RESORT * peer.slots() : 0;
     for (Occupancy.Tenancy tenants : occupancy.slowable()) {
       double given = tenants.givenSlots();
