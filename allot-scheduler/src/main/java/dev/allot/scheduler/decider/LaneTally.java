@@ -3,7 +3,6 @@ package dev.allot.scheduler.decider;
 import dev.allot.env.PeerId;
 import dev.allot.scheduler.LaneSettings;
 import dev.allot.scheduler.Ring;
-import dev.allot.task.Bid;
 import dev.allot.task.Shape;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,13 +80,6 @@ final class LaneTally {
     long more = runs - takenRuns;
     takenRuns = runs;
     return more;
-  }
-
-  /** Whether its tasks have been brief, and none that runs has outlasted them by much. */
-  boolean turnsOver(long nowMs) {
-    long usualMs = queues.size() == 1 ? queues.getFirst().usualMs : 0;
-    return Bid.brief(usualMs)
-        && parts.values().stream().allMatch(part -> part.oldestMs(nowMs) < 2 * usualMs);
   }
 
   void sent(PartState part, PartOrder order, long nowMs) {
