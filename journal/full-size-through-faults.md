@@ -35,7 +35,7 @@ Waits are those of the nine small lanes together, as ranges over steps of 10 s. 
 
 The backup of 56 MB took 13 s, where 57 MB took 288 s, and `restore --check` called it whole.
 
-A second load on the same pool then met `allot restart --all`. The workers were rolled in about 170 s, and the nine stable peers in 440 s, as each waits for the probation of the one before. No task ran again, and no worker was called `failing`. Waits were 17 to 34; 78 to 449. At the end all workers vanished, and all were removed within 17 s, where 1,372 had stayed members for over 100 s.
+A second load on the same pool then met `allot restart --all`. The workers were rolled in about 170 s, and the nine stable peers in 440 s, as each waits for the probation of the one before. No task ran again, and no worker was called `failing`. Waits were 17 to 34; 78 to 449. At the end all workers vanished, and all were removed within 20 s, where 1,372 had stayed members for over 100 s.
 
 ## What held
 
