@@ -47,10 +47,9 @@ The worst team was 3.9% off over the 1,345 s with all faults in them, and 2.8% o
 
 ## What it showed
 
-- **A stable peer that is cut off, and that clients still reach, holds their requests for about 3.5 s.** A client that met two such peers in turn waited 8 s. Earlier runs had the client on the large side of the cut, and saw 0.4 s.
+- **A stable peer that is cut off, and that clients still reach, holds their requests for about 3.5 s.** A client that met two such peers in turn waited 8 s. Earlier runs had the client on the large side of the cut, and saw 0.4 s. Such a peer [now sends clients away](bugs/a-cut-off-peer-held-its-clients.md).
 - **Shares swing for about 100 s after all stable peers come back.** One small team had 2.6 times its share, and then the largest had 30% more than its own, which is 1,000 slots. These figures spread each task's charge evenly over its run, frozen time included, but the status showed the largest team 1,583 slots over too.
 - After a cold start, the status tells the operator to check the disk or network of sound peers for 10 to 20 s.
-- A peer that has just been restarted logs that it is its turn to stop, from the view on its disk.
 
 Two suspects were cleared:
 

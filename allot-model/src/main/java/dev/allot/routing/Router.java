@@ -66,7 +66,8 @@ public final class Router {
         new SilenceWatch(
             context.loop(),
             to -> send(to, new RoutingMessage.Nudge(context.loop().nowMs())),
-            to -> doubtTheWayTo(to, doubt));
+            to -> doubtTheWayTo(to, doubt),
+            to -> owners().contains(to) && sound(view(), to));
     this.context = context;
     this.local = local;
     this.view = view;
@@ -245,6 +246,11 @@ public final class Router {
     if (!from.equals(context.self())) {
       silences.expect(from);
     }
+  }
+
+  /** Whether an owner is silent and no view says so. It may then be this peer that is cut off. */
+  public boolean hasLostAnOwner() {
+    return silences.hasLostAny();
   }
 
   private void doubtTheWayTo(PeerId to, Consumer<List<PeerId>> doubt) {

@@ -3,8 +3,11 @@ package dev.allot.routing;
 import dev.allot.env.Loop;
 import dev.allot.env.PeerId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Notices within a tenth of a second that a peer which owes an answer has gone silent. A pool that
@@ -20,14 +23,20 @@ final class SilenceWatch {
   /** At growing intervals, which span the time until a silent peer is suspected. */
   private static final int MOST_DOUBTS = 6;
 
+  /** About half a second. The sentinels replace an owner that has failed well within that. */
+  private static final int DOUBTS_UNTIL_LOST = 4;
+
   private final Loop loop;
   private final Consumer<PeerId> ask;
   private final Consumer<PeerId> doubt;
   private final Map<PeerId, Loop.Timer> awaited = new HashMap<>();
+  private final Set<PeerId> lost = new HashSet<>();
+  private final Predicate<PeerId> needed;
   private long learntMs;
   private long learntAtMs;
 
-  SilenceWatch(Loop loop, Consumer<PeerId> ask, Consumer<PeerId> doubt) {
+  SilenceWatch(Loop loop, Consumer<PeerId> ask, Consumer<PeerId> doubt, Predicate<PeerId> needed) {
+    this.needed = needed;
     this.loop = loop;
     this.ask = ask;
     this.doubt = doubt;
@@ -39,6 +48,9 @@ final class SilenceWatch {
   }
 
   private void ask(PeerId peer, int doubts) {
+    if (doubts == DOUBTS_UNTIL_LOST && needed.test(peer)) {
+      lost.add(peer);
+    }
     if (doubts == MOST_DOUBTS) {
       awaited.remove(peer);
       return;
@@ -54,7 +66,16 @@ final class SilenceWatch {
             }));
   }
 
+  /** Whether a peer that is still needed has stayed silent through many doubts. */
+  boolean hasLostAny() {
+    if (!lost.isEmpty()) {
+      lost.removeIf(needed.negate());
+    }
+    return !lost.isEmpty();
+  }
+
   void heard(PeerId peer) {
+    lost.remove(peer);
     Loop.Timer timer = awaited.isEmpty() ? null : awaited.remove(peer);
     if (timer != null) {
       timer.cancel();

@@ -147,7 +147,11 @@ public final class Peer implements Network.Listener {
 
   /** Whether clients would be served sooner by another peer. */
   public boolean slow() {
-    return present.membership.slow() || present.membership.relieved() || plannedStop.goingAway();
+    Duties duties = present.duties();
+    return present.membership.slow()
+        || present.membership.relieved()
+        || plannedStop.goingAway()
+        || (duties != null && duties.router.hasLostAnOwner());
   }
 
   /**

@@ -13,7 +13,7 @@ class SilenceWatchTest {
   void lateAnswersLongAgoDoNotDelayADoubt() {
     ManualLoop loop = new ManualLoop();
     List<PeerId> doubted = new ArrayList<>();
-    SilenceWatch watch = new SilenceWatch(loop, _ -> {}, doubted::add);
+    SilenceWatch watch = new SilenceWatch(loop, _ -> {}, doubted::add, _ -> true);
     for (int answer = 0; answer < 10; answer++) {
       watch.answerTookMs(900);
     }
