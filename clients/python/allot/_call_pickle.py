@@ -19,7 +19,6 @@ from allot import _annotations, _checks, _environment, _globals, _pickler, _prog
 from allot._changed_modules import PLAIN, SetUp, checks_of_modules, refuse_changes
 from allot._comparison import Expected
 from allot._exit_code import PLAIN_EXIT
-from allot._folder import program_folder
 from allot._generators import Generators, Probe
 from allot._imported import Home, ImportedObjects
 from allot._own_code import is_own_module
@@ -109,7 +108,7 @@ def dumps(
         needs_new_process=not packages <= sys.stdlib_module_names,
         has_set_up=set_up.call is not None,
         expected=expected,
-        folder=program_folder(),
+        folder=_program_folder(),
         copied_generators=pickler.copied_generators,
         checked=pickler.checked,
     )
@@ -169,6 +168,13 @@ class RowPickler:
             self._draws.cache_clear()
             self._head = None
         return PickledCall(whole)
+
+
+def _program_folder() -> str:
+    try:
+        return os.getcwd()  # noqa: PTH109
+    except OSError:
+        return "/"
 
 
 def _covers(has: Expected | None, needs: Expected) -> bool:

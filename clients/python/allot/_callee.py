@@ -97,6 +97,11 @@ class _Loader:
         args = load_value(arguments, definitions) if arguments else args
         return function, args, kwargs, definitions, [*checks, *self._checks]
 
+    def checked(self, outcomes: list[_Outcome]) -> list[_Outcome]:
+        """This takes too long to ask after each call, so all of a chunk are refused together."""
+        lack = self._folder and self._folder.missed_outside_python()
+        return [_failed("cannot_travel", lack)] * len(outcomes) if lack else outcomes
+
     def run(self, loaded: tuple[Any, ...]) -> _Outcome:
         outcome = self._failure or _call(*loaded)
         if self._folder and not self._failure and (lack := self._folder.lack()):
@@ -161,8 +166,8 @@ class _Cutoff:
     need not wait for those either, and sends the calls after that one again.
     """
 
-    def __init__(self, reply: BinaryIO) -> None:
-        self._reply = reply
+    def __init__(self, reply: BinaryIO, loader: _Loader) -> None:
+        self._reply, self._loader = reply, loader
         self._lock = threading.Lock()
         self._begun = 0
         self._earlier: list[_Outcome] = []
@@ -187,7 +192,8 @@ class _Cutoff:
     def _close(self) -> None:
         with self._lock:
             self._is_over = True
-        text = binascii.b2a_base64(_pack_outcomes(self._earlier, 0, None), newline=False) + b";"
+        earlier = self._loader.checked(self._earlier)
+        text = binascii.b2a_base64(_pack_outcomes(earlier, 0, None), newline=False) + b";"
         while text:
             text = text[os.write(self._reply.fileno(), text) :]
 
@@ -225,7 +231,7 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None, loader: _Loader)
         # The pieces may refer to memory that the next call changes.
         outcomes.append((failure, Pieces([b"".join(value)]) if items else value))
         size += failure.size + value.size + 16
-    return outcomes
+    return loader.checked(outcomes)
 
 
 def _enter_empty_folder() -> None:
@@ -282,12 +288,13 @@ def serve(
     stem: str | None,
     stored_from: int,
     hides_files: bool,
-    folder: str | None,
+    folder: list[str] | None,
 ) -> int:
     """Prints the outcomes as the last line, and returns the exit code.
 
     All that the calls print goes to standard error. Outcomes of `stored_from` bytes go to the file
-    store, unless that is 0. With no `folder`, the task has chosen its own.
+    store, unless that is 0. `folder` has the path and some names of the program's, unless the task
+    has chosen its own.
     """
     reply = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
@@ -307,10 +314,11 @@ def serve(
         except Exception as error:
             outcomes = [_not_loaded(error)]
         else:
+            loader = _Loader(WorkingFolder(*folder) if folder else None)
             # Under another key this is a rerun, for which nobody would send the rest.
             if len(items) > 2 and os.environ["ALLOT_TASK_KEY"].startswith(key):
-                cutoff = _Cutoff(reply)
-            outcomes = _call_each(items, cutoff, _Loader(WorkingFolder(folder) if folder else None))
+                cutoff = _Cutoff(reply, loader)
+            outcomes = _call_each(items, cutoff, loader)
     parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem, stored_from)
     with reply:
         reply.write(b"\n" + binascii.b2a_base64(parcel, newline=False))

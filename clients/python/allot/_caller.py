@@ -1,6 +1,7 @@
 """The caller's side of a call: turns it into a task, and the task's result into its outcome."""
 
 import base64
+import functools
 import hashlib
 import json
 import os
@@ -13,7 +14,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from allot import _arguments, _call_pickle, _parcel, _preload, _program
+from allot import _arguments, _call_pickle, _checks, _parcel, _preload, _program
 from allot._call_pickle import Head, PickledCall
 from allot._call_store import CallStore
 from allot._callee import MAX_OUTCOME_BYTES
@@ -29,6 +30,7 @@ from allot.model import AllotError, Task, TaskRequest, is_cut
 _MAX_TASK_BYTES = 256 << 10
 # For a task's digests, and the pickle around its parcel.
 _ENVELOPE_BYTES = 300
+_NAMES_BYTES = 4_000
 _AFTER_THE_CALL = "allot: the call has ended, so its threads end too"
 _LONGEST_DURABLE_LINE = len(base64.b64encode(bytes(_parcel.DURABLE_BYTES)))
 _FOLDER_ADVICE = "the pool has no file store, so give the Executor a shared_folder"
@@ -92,6 +94,7 @@ class Caller:
         self._has_own_files = any(own_files)
         if template.cwd is not None and not self._has_own_files:
             template = replace(template, cwd=str(Path(template.cwd).absolute()))
+        self._lacks_folder = not (self._has_own_files or template.cwd)
         self._stored_from = 0
         if store and not folder:
             # A call that cannot run again must not leave its outcome on one peer.
@@ -112,6 +115,11 @@ class Caller:
         except Exception as error:
             raise unpicklable(name, error) from error
 
+    def may_mark(self, head: Head) -> bool:
+        """Whether its peer may leave something for the caller to judge."""
+        draws = any(check[0] is _checks.draws_in for check in head.checked)
+        return self._lacks_folder or draws or bool(head.copied_generators)
+
     def pack(self, key: str, name: str, calls: Sequence[PickledCall]) -> tuple[Call, TaskRequest]:
         """`name` is only shown, as the command's last word. It raises if they are too large."""
         items: list[Pieces] = []
@@ -130,7 +138,7 @@ class Caller:
         context = f"{_PROGRAM_DIGEST}{sets}"
         preloaded = [*self._preload, *_preload.choose(frozenset(named))]
         env = {_arguments.VARIABLE: argv}
-        folder = None if self._has_own_files or self._template.cwd else calls[0].head.folder
+        folder = [calls[0].head.folder] if self._lacks_folder else None
         room = self._room - len(ascii((env, name, key, key, stem, preloaded, folder)))
 
         def spill(data: Pieces) -> bytes:
@@ -144,6 +152,8 @@ class Caller:
         except _parcel.TooLargeError as error:
             size = f"has {error.args[0]:,} bytes compressed, and the limit is {room:,}"
             raise AllotError("too_large", f"the call of {name} {size}; {_FOLDER_ADVICE}") from None
+        if folder and len(parcel) + _NAMES_BYTES < room:
+            folder += _names_in(folder[0])
         server = hashlib.sha256(f"{context}{preloaded}".encode()).hexdigest()[:32]
         task = _program.SOURCE, preloaded, sys.implementation.cache_tag, key, parcel, stem
         request = replace(
@@ -219,6 +229,25 @@ class Caller:
 
     def _stem(self, key: str) -> str | None:
         return str(self._folder / key.replace("/", "_")) if self._folder else None
+
+
+def _names_in(folder: str) -> list[str]:
+    try:
+        return _some_names_in(folder, Path(folder).stat().st_mtime_ns)
+    except OSError:
+        return []
+
+
+@functools.lru_cache(maxsize=1)
+def _some_names_in(folder: str, _changed_ns: int) -> list[str]:
+    """As many as each task can afford."""
+    names, size = [], 0
+    with os.scandir(folder) as entries:
+        for entry in entries:
+            if (size := size + len(os.fsencode(entry.name)) + 8) > _NAMES_BYTES:
+                break
+            names.append(entry.name)
+    return names
 
 
 def early_outcomes(task_id: str, printed: bytes, calls: Sequence[PickledCall]) -> list[Outcome]:

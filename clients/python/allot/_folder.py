@@ -1,10 +1,11 @@
 """Fails a call that needs its program's working folder, which it lacks. Part of `_program`."""
 
-# ruff: noqa: PTH100, PTH103, PTH109, PTH120, PTH123, PTH208, PTH211
+# ruff: noqa: PTH100, PTH103, PTH109, PTH119, PTH120, PTH123, PTH208, PTH211
 
 import functools
 import os
 import re
+import struct
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -12,8 +13,10 @@ from typing import Any
 from allot._parcel import LEFT_BEHIND, MODULES_FOLDER
 
 _LISTINGS = "os.listdir", "os.scandir", "pathlib.Path.glob", "pathlib.Path.rglob"
-_WATCHED = {*_LISTINGS, "open", "os.system", "subprocess.Popen"}
-_MOST_MISSES = 100
+_REMOVALS = "os.remove", "os.rename", "os.rmdir"
+_WATCHED = {*_LISTINGS, *_REMOVALS, "open", "os.system", "subprocess.Popen"}
+# For openat2: O_PATH, and RESOLVE_CACHED.
+_OPENAT2, _ONLY_IF_CACHED = 437, struct.pack("3Q", 0o10000000, 0, 32)
 _ASKED_BY_A_SHELL = r"""(?:\[|test) !? ?-\w ['"]?([\w./-]+)|([\w./-]+/[\w.-]*\*[\w./*-]*)"""
 # It is a regular file that not even root can open for reading.
 _UNREADABLE = "/proc/sys/net/ipv4/route/flush"
@@ -21,13 +24,6 @@ _ABILITIES = [each for each in vars(os).values() if type(each) is set]
 _exists, _status = os.access, os.stat
 # Any change to a folder replaces this time, however coarse the clock.
 _UNCHANGED_S = 12_345
-
-
-def program_folder() -> str:
-    try:
-        return os.getcwd()
-    except OSError:
-        return "/"
 
 
 def stand_in_for_data() -> None:
@@ -43,7 +39,9 @@ def stand_in_for_data() -> None:
 class WorkingFolder:
     """An empty one stands in. In the real one, calls would share their throwaway files."""
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, *names: str) -> None:
+        # Those of the program's folder, but for what Python itself has sought or removed.
+        self._names = set(names)
         self._path, self._stand_in, self._has_listed = path, f"{os.getcwd()}/.cwd", False
         # Each folder on the way down, with the name of the next.
         self._levels, level = {}, self._stand_in
@@ -82,6 +80,7 @@ class WorkingFolder:
         try:
             path = os.path.abspath(os.fsdecode(path))
             if (own := path.removeprefix(self._stand_in)) != path and not _exists(path, os.F_OK):
+                self._names -= {*path[len(self._inside) :].split("/")[:2]}
                 self._sought[re.sub(r"[*?[]", lambda c: c[0] if wild else f"[{c[0]}]", own)] = None
         except (TypeError, ValueError, OSError):
             pass
@@ -95,6 +94,10 @@ class WorkingFolder:
                 self._has_listed = True
         elif event == "open" and arguments[1] and not arguments[2] & os.O_CREAT:
             self._seek(arguments[0])
+        elif event in _REMOVALS:
+            self._names -= {os.path.basename(os.fsdecode(arguments[0]))}
+            if arguments[-1] == -1:
+                self._seek(arguments[0])
         elif event == "os.system":
             self._note_command(["sh", *arguments])
         elif event == "subprocess.Popen" and not arguments[2]:
@@ -119,7 +122,7 @@ class WorkingFolder:
             status = _status(self._inside)
             if status.st_atime and not status.st_mtime:
                 yield "*"
-        yield from list(self._sought)[:_MOST_MISSES]
+        yield from list(self._sought)
         self._sought.clear()
 
     def _entries(self) -> list[str]:
@@ -134,6 +137,20 @@ class WorkingFolder:
         for path in self._levels:
             os.utime(path, (0, _UNCHANGED_S))
 
+    def missed_outside_python(self) -> str | None:
+        """Linux remembers each name that was not found, whoever looked for it."""
+        if self._names:
+            import ctypes
+
+            call = ctypes.CDLL(None, use_errno=True).syscall
+            for name in tuple(self._names):
+                path = os.fsencode(f"{self._inside}/{name}")
+                if (file := call(_OPENAT2, 0, path, _ONLY_IF_CACHED, 24)) >= 0:
+                    os.close(file)
+                elif ctypes.get_errno() == 2:
+                    return self._refusal(f"looked for {name} in")
+        return None
+
     def lack(self) -> str | None:
         """A `map` asks after each call, and a listing would take longer than a small one."""
         left = []
@@ -144,7 +161,9 @@ class WorkingFolder:
                 break
         if not (left or self._has_listed):
             return None
-        use = f"left {left[0]} in" if left else "looked for files in"
+        return self._refusal(f"left {left[0]} in" if left else "looked for files in")
+
+    def _refusal(self, use: str) -> str:
         return (
             f"the call {use} its working folder, which is an empty one and not {self._path};"
             " give TaskRequest a cwd, or send and collect, or use $TMPDIR"

@@ -14,7 +14,7 @@ from allot.client import Client
 _OPENING_WAIT_S = 1.0
 _FAILED_AT_EXIT = (
     "job %s fails, as its program ended by an exception before shutdown() or seal();"
-    " only sys.exit(0) counts as a success"
+    " only sys.exit(0) and exit(0) count as a success"
 )
 _log = logging.getLogger("allot")
 

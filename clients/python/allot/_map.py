@@ -10,11 +10,13 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Any
 
 from allot._call_pickle import PickledCall, RowPickler
 from allot._caller import ChunkOutcome, Outcome, early_outcomes, unpicklable
 from allot._changed_modules import SetUp
+from allot._marks import Marked
 from allot._tracker import TaskFuture, Tracker
 from allot.client import Client
 from allot.model import AllotError
@@ -38,6 +40,7 @@ class _Chunk:
     rest: list["_Chunk"] = field(default_factory=list)
     # The outcomes before a long call, which come while that runs.
     early: list[Outcome] = field(default_factory=list)
+    judged: list[Outcome] = field(default_factory=list)
     has_news: threading.Event = field(default_factory=threading.Event)
 
     def __post_init__(self) -> None:
@@ -120,17 +123,18 @@ class Map:
                 return
             self._unfinished.remove(chunk)
             self._watched.discard(chunk)
-            if not chunk.calls:
-                return
-            is_whole = False
+            is_whole = not chunk.calls
             try:
-                if not (self._cancelled or chunk.future.cancelled() or chunk.future.exception()):
+                if not (chunk.future.cancelled() or chunk.future.exception()):
                     outcome = chunk.future.result()
-                    self._hand_on(chunk, len(outcome.each), outcome.fitting)
-                    is_whole = True
+                    if not self._cancelled:
+                        self._hand_on(chunk, len(outcome.each), outcome.fitting)
+                        is_whole = True
+                    chunk.judged = list(map(self._tracker.judge, outcome.each[: chunk.count]))
             finally:
                 chunk.calls = []
-                self._tracker.end_chunk(is_whole=is_whole)
+                if chunk.future.holds_job:
+                    self._tracker.end_chunk(is_whole=is_whole)
 
     def _hand_on(self, chunk: _Chunk, begun: int, fitting: int) -> None:
         """After its peer died, a chunk may stop at another call than it had said."""
@@ -169,7 +173,7 @@ class Map:
                 if said and chunk in self._watched and not self._cancelled:
                     self._watched.remove(chunk)
                     self._hand_on(chunk, begun := len(early) + 1, begun // 2)
-                    chunk.early = early
+                    chunk.early = list(takewhile(lambda each: type(each[0]) is not Marked, early))
                     chunk.has_news.set()
 
     def _values(self, deadline: float | None) -> Iterator[Any]:
@@ -177,7 +181,7 @@ class Map:
             for value, error in self._outcomes(deadline):
                 if error is not None:
                     raise error
-                yield self._tracker.accept(value)
+                yield value
         finally:
             with self._lock:
                 self._cancelled = True
@@ -193,12 +197,12 @@ class Map:
             chunk.has_news.wait(deadline and deadline - time.monotonic())
             yield from (new := chunk.early[given - start :])
             given += len(new)
-            outcome = chunk.future.result(deadline and deadline - time.monotonic())
+            chunk.future.result(deadline and deadline - time.monotonic())
             self._finish(chunk)
-            if len(outcome.each) < chunk.count:
+            if len(chunk.judged) < chunk.count:
                 raise AllotError("task_failed", "the rest of a chunk could not be sent")
             self._unread.extendleft(reversed(chunk.rest))
-            yield from (new := outcome.each[given - start : chunk.count])
+            yield from (new := chunk.judged[given - start :])
             given += len(new)
             start += chunk.count
 

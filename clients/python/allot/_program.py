@@ -76,6 +76,19 @@ def _shorten_constants(tree: ast.AST) -> None:
             name.id = short.setdefault(name.id, f"_{len(short)}")
 
 
+def _shorten_members(kind: ast.ClassDef) -> None:
+    """A class uses its private members only through `self`, and overrides none."""
+    methods = [each for each in kind.body if isinstance(each, ast.FunctionDef)]
+    attributes = (each for each in ast.walk(kind) if isinstance(each, ast.Attribute))
+    uses = [each for each in attributes if getattr(each.value, "id", None) == "self"]
+    own = dict.fromkeys(each.attr for each in uses if re.match("_[a-z]", each.attr))
+    letters = dict(zip(own, ascii_letters, strict=False))
+    for method in methods:
+        method.name = letters.get(method.name, method.name)
+    for use in uses:
+        use.attr = letters.get(use.attr, use.attr)
+
+
 # The first group is a text, or all from a formatted one on, whose spaces matter.
 _SPACED = r"""(\bf['"].*|'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*")| ?([,:]|[-+*/|&=!<>]+) (?=\S)"""
 
@@ -86,6 +99,8 @@ def _stripped(*modules: ModuleType) -> str:
     tree.body = list({ast.dump(node): node for node in tree.body}.values())
     _shorten_constants(tree)
     for node in tree.body:
+        if isinstance(node, ast.ClassDef) and not node.bases:
+            _shorten_members(node)
         for each in node.body if isinstance(node, ast.ClassDef) else [node]:
             if isinstance(each, ast.FunctionDef):
                 _shorten_names(each)

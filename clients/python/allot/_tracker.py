@@ -21,7 +21,7 @@ from allot.model import TRANSIENT, AllotError, Submission, Task, TaskRequest
 
 if TYPE_CHECKING:
     from allot._call_pickle import PickledCall
-    from allot._caller import Call, Caller
+    from allot._caller import Call, Caller, Outcome
 
 _T = TypeVar("_T")
 
@@ -45,6 +45,7 @@ class TaskFuture(Future[_T]):
         super().__init__()
         self.task_id: str | None = None
         self.has_generator = False
+        self.holds_job = False
         self._client = client
 
     def add_done_callback(self, fn: Callable[[Future[_T]], object]) -> None:
@@ -144,19 +145,21 @@ class Tracker:
         with self._lock:
             self.check_open()
             self._expect_more()
+            if entry.future.holds_job:
+                self._keeper.hold_open()
             self._enqueue(entry)
             self._keeper.await_opening()
         return entry.future
 
     def add_chunk(self, name: str, calls: Sequence["PickledCall"]) -> TaskFuture[Any]:
-        """One of several calls keeps the job open until `end_chunk`, as it may hand some back.
+        """It may keep the job open until `end_chunk`. It raises if it cannot travel.
 
-        Those are still sent after a shutdown, unless that cancels. It raises if it cannot travel.
+        The calls that it hands back are still sent after a shutdown, unless that cancels.
         """
         entry = self._new_entry(name, calls, is_chunk=True)
         with self._lock:
             self._expect_more()
-            if len(calls) > 1:
+            if entry.future.holds_job:
                 self._keeper.hold_open()
             self._enqueue(entry)
             is_unwanted = self._cancels_all
@@ -201,14 +204,14 @@ class Tracker:
         if not self._inherited and not (self._unsent or self._keeper.holds):
             self._keeper.close_at_exit(has_crashed=has_crashed)
 
-    def accept(self, value: Any) -> Any:
-        """What a call has returned. If that is refused, its job fails unless it has ended."""
+    def judge(self, outcome: "Outcome") -> "Outcome":
+        """Call it once for each call, while that holds its job open. A refusal fails the job."""
         try:
-            return self._judge.accept(value)
-        except AllotError:
+            return self._judge.accept(outcome[0]), outcome[1]
+        except AllotError as refusal:
             with self._lock:
                 self._keeper.fail()
-            raise
+            return None, refusal
 
     def end_chunk(self, *, is_whole: bool) -> None:
         with self._lock:
@@ -230,6 +233,8 @@ class Tracker:
         packed, request = self._caller.pack(f"{self.job}:{next(self._numbers)}", name, calls)
         entry = _Entry(TaskFuture(self._client), packed, request, is_chunk)
         entry.future.has_generator = calls[0].head.has_generator
+        # A chunk may hand calls back. No follower may start before a call has been judged.
+        entry.future.holds_job = len(calls) > 1 or self._caller.may_mark(calls[0].head)
         entry.future.add_done_callback(lambda _: self._on_done(entry))
         return entry
 
@@ -295,6 +300,8 @@ class Tracker:
         if not self._inherited:
             with self._lock:
                 del self._open[entry.key]
+                if entry.future.holds_job and not entry.is_chunk:
+                    self._keeper.release()
                 self._release(entry)
 
     def _release(self, entry: _Entry) -> None:
@@ -467,8 +474,7 @@ class Tracker:
             return
         try:
             outcome = self._caller.outcome(entry.call, task)
-            value, error = (outcome, None) if entry.is_chunk else outcome.each[0]
-            value = self.accept(value)
+            value, error = (outcome, None) if entry.is_chunk else self.judge(outcome.each[0])
         except BaseException as failure:
             if isinstance(failure, AllotError) and self._tries_again(entry, failure):
                 return

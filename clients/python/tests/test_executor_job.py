@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+import random
 import time
 import unittest
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from allot import AllotError, Client, Executor, TaskRequest
 from tests.test_executor import PATIENCE_S
@@ -45,6 +46,9 @@ class ExecutorJobTest(SharingTestCase):
         drops = "def main():\n global pool; own, pool = pool, None\n"
         endings = {
             "sys.exit(1)": "failed",
+            "exit(1)": "failed",
+            "exit()": "succeeded",
+            "quit(0)": "succeeded",
             "raise SystemExit('bad row')": "failed",
             f"{drops} 1 / 0\ntry: main()\nexcept Exception: sys.exit('bad row')": "failed",
             f"{drops} return 1\nsys.exit(main())": "failed",
@@ -56,13 +60,21 @@ class ExecutorJobTest(SharingTestCase):
                 job = self.python(START + ending, self.scratch).communicate()[0].split()[0]
                 self.assertEqual(self.state_of(job), state)
 
+    def test_also_if_it_has_named_exit_before_it_imports_allot(self) -> None:
+        program = self.python(f"from sys import exit as leave{START}leave()", self.scratch)
+        self.assertEqual(self.state_of(program.communicate()[0].split()[0]), "succeeded")
+
+    @unittest.expectedFailure  # Python tells exit handlers no code, and this is the plain `exit`.
+    def test_or_has_looked_it_up(self) -> None:
+        program = self.python(f"import sys; sys.exit(exec({START!r}))", self.scratch)
+        self.assertEqual(self.state_of(program.communicate()[0].split()[0]), "succeeded")
+
     def test_the_job_of_an_executor_that_is_dropped_ends(self) -> None:
         (executor := Executor("batch", self.client)).submit(int)
         job = executor.job
         del executor
         self.assertEqual(self.state_of(job), "succeeded")
 
-    @unittest.expectedFailure  # A job is closed once its calls are sent, and not once judged.
     def test_a_call_that_only_its_caller_can_refuse_keeps_the_job_from_succeeding(self) -> None:
         (self.scratch / "settings").touch()
         with contextlib.chdir(self.scratch), self.executor() as executor:
@@ -70,6 +82,25 @@ class ExecutorJobTest(SharingTestCase):
         first = self.state_of(executor.job)
         self.assertRaises(AllotError, list, values)
         self.assertEqual(first, "failed")
+
+    def test_so_does_one_that_is_still_running_when_its_job_is_sealed(self) -> None:
+        def slowly(name: str) -> bool:
+            time.sleep(0.3)
+            return os.access(name, os.F_OK)
+
+        def draw(_: int, hidden: tuple[random.Random] = (random.Random(1),)) -> float:
+            return next(iter(hidden)).random()
+
+        (self.scratch / "settings").touch()
+        sends: list[tuple[Executor, Callable[[Executor], object]]] = [
+            (self.executor(), lambda pool: pool.submit(slowly, "settings")),
+            (self.executor(), lambda pool: pool.map(slowly, ["settings", *["none"] * 40])),
+            (self.executor(cwd="/"), lambda pool: pool.map(draw, range(2))),
+        ]
+        for executor, send in sends:
+            with contextlib.chdir(self.scratch), executor:
+                _unread = send(executor)
+            self.assertEqual(self.state_of(executor.job), "failed")
 
     def test_an_executor_may_live_inside_an_except_block(self) -> None:
         try:

@@ -57,6 +57,11 @@ class JoblibTest(PoolTestCase):
         self.assert_ctrl_c_cancels()
         self.assertEqual(list(other), [1])
 
+    def test_its_job_ends_with_each_run(self) -> None:
+        for _ in range(2):
+            self.parallel(n_jobs=2)([self.delayed(abs)(1)])
+            wait_until(lambda: not any(job.open_parts for job in self.client.jobs("batch")))
+
     def test_every_argument_reaches_the_executor_or_is_refused(self) -> None:
         import joblib
 

@@ -3,11 +3,14 @@
 import configparser
 import contextlib
 import ctypes
+import errno
 import functools
 import glob
 import importlib.util
+import operator
 import os
 import shutil
+import struct
 import subprocess
 import sys
 import tempfile
@@ -19,6 +22,13 @@ from typing import Any
 from allot import AllotError, Executor, TaskRequest
 from tests.test_executor import PATIENCE_S
 from tests.test_shared_processes import SharingTestCase
+
+
+def remembers_misses(folder: Path) -> bool:
+    (path := folder / "missing").exists()
+    how = struct.pack("3Q", os.O_PATH, 0, 32)
+    ctypes.CDLL(None, use_errno=True).syscall(437, 0, bytes(path), how, len(how))
+    return ctypes.get_errno() == errno.ENOENT
 
 
 class SurroundingsTest(SharingTestCase):
@@ -87,6 +97,7 @@ class SurroundingsTest(SharingTestCase):
         def asks(name: str) -> list[Any]:
             return [
                 Path(name).exists,
+                lambda: Path(name).unlink(missing_ok=True),
                 lambda: os.access(name, os.R_OK),
                 functools.partial(os.path.lexists, f"../{self.scratch.name}/{name}"),
                 lambda: configparser.ConfigParser().read(name),
@@ -100,6 +111,9 @@ class SurroundingsTest(SharingTestCase):
         for ask in asks("data/a"):
             with self.assertRaisesRegex(AllotError, "looked for data/a in its working folder"):
                 executor.submit(ask).result(PATIENCE_S)
+        names = [*map(str, range(500)), "data/a"]
+        search = executor.submit(lambda: any(map(os.path.exists, names)))
+        self.assertRaises(AllotError, search.result, PATIENCE_S)
         values = executor.map(os.path.exists, ["none", "data/a"] * 40)
         self.assertFalse(next(values))
         self.assertRaises(AllotError, next, values)
@@ -120,9 +134,28 @@ class SurroundingsTest(SharingTestCase):
         listing = executor.submit(subprocess.check_output, ["ls"])
         self.assertRaisesRegex(AllotError, "in its working folder", listing.result, PATIENCE_S)
 
-    @unittest.expectedFailure  # Only a shell's own command line shows what a child asks for.
-    def test_and_one_whose_child_asks_for_a_file_there(self) -> None:
-        future = self.executor().submit(subprocess.call, ["perl", "-e", "exit !-e 'data/a'"])
+    def test_and_one_whose_child_or_c_library_asks_for_a_file_there(self) -> None:
+        def asks(name: str) -> list[Any]:
+            return [
+                lambda: subprocess.call(["perl", "-e", f"exit !-e '{name}'"]),
+                lambda: -ctypes.CDLL(None).access(name.encode(), 0),
+            ]
+
+        if not remembers_misses(self.folder):
+            self.skipTest("it needs Linux 5.12, and a file system that caches missing names")
+        executor = self.executor()
+        for ask in asks("none/a"):
+            self.assertEqual(executor.submit(ask).result(PATIENCE_S), 1)
+        for ask in asks("data/a"):
+            with self.assertRaisesRegex(AllotError, "looked for data in its working folder"):
+                executor.submit(ask).result(PATIENCE_S)
+            self.assertRaises(AllotError, next, executor.map(operator.call, [ask, int] * 40))
+
+    @unittest.expectedFailure  # Only the names of the program's own folder go with a task.
+    def test_or_above_it(self) -> None:
+        Path("settings").touch()
+        os.chdir("data")
+        future = self.executor().submit(subprocess.call, ["perl", "-e", "exit !-e '../settings'"])
         self.assertRaises(AllotError, future.result, PATIENCE_S)
 
     @unittest.skipUnless(importlib.util.find_spec("numpy"), "it needs NumPy")
