@@ -314,7 +314,7 @@ paths:
     post:
       operationId: cancelJob
       summary: Cancel what is unfinished of a job.
-      description: A large job's tasks may still count as waiting in the answer. They never start. Tasks with a long grace period may still count as running.
+      description: A large job's tasks may still count as waiting in the answer. They never start. Tasks with a long grace period may still count as running. It needs a revision if the job was cancelled and then rerun.
       parameters:
         - $ref: "#/components/parameters/seen"
       requestBody:

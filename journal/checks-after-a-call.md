@@ -41,4 +41,4 @@ The rest is the price of the checks. A task's stand-in costs it 2 to 3 ms, again
 
 The program that goes with each task grew from 10,074 bytes to 10,933, and a call of 250 KB no longer fitted. Short names for its constants, and no repeated imports, brought it to 10,591.
 
-**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, and its job fails only when the value is read, so a follower may have started by then. Keeping the job open until that moment would leave it open whenever its program is killed. A library's own settings have no baseline to compare with.
+**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, so [its job stays open until then](bugs/a-follower-started-before-a-call-was-refused.md). A library's own settings have no baseline to compare with.

@@ -115,6 +115,19 @@ class Choices(SlurmTestCase):
             done; wait""")
         self.assertEqual(self.ok("wc -l <ran"), "4\n")
 
+    def test_scancel_starts_no_job_of_a_chain_that_it_cancels(self) -> None:
+        for choice in "-n chain -t PENDING", "-n chain", "$ids":
+            starts = self.ok(f"""
+                last=$(sbatch --parsable -J chain --wrap 'sleep 900'); first=$last; ids=$last
+                for i in $(seq 12); do
+                  last=$(sbatch --parsable -J chain -d afterany:$last --wrap true)
+                  ids="$ids $last"
+                done
+                scancel {choice}; scancel $first
+                sacct -nXPj ${{ids// /,}} -o start""").split()
+            self.assertEqual(len(starts), 13)
+            self.assertLessEqual(sum(":" in each for each in starts), 1, choice)
+
     def test_an_earlier_attempt_cannot_write_into_the_output(self) -> None:
         """The descriptor stands for an attempt on a peer that was cut off."""
         printed = self.ok("""

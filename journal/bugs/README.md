@@ -16,8 +16,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
-| | [A job fails late for a call that its caller refuses.](../checks-after-a-call.md) | `test_executor_job.py` |
-| Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds in its folder](calls-lost-their-working-folder.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
+| Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds above its folder](a-child-missed-the-programs-files.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
 | Q22, Q62 | [Job ids outgrow 32 bits, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `KernelLimitsTest` |
 | caller-16 | [A task follows at most 1,000 jobs.](a-task-follows-at-most-100-jobs.md) | `UnkeptJobRulesStoriesTest` |
 | caller-9 | [A lost value is not computed again.](a-follower-keeps-a-lost-value-from-coming-again.md) | `test_executor_faults.py` |
@@ -68,7 +67,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
-| Q23, in part | [A cancel that a proxy holds up ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
+| Q23, in part | [A cancel that a proxy holds up, and that nobody repeats, ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |

@@ -12,6 +12,10 @@ It was a known issue.
 
 **Cost.** During a failover, a call with no revision can get a needless 503.
 
-**What is left.** A call that is held up before the peer reads it, by a proxy that hides its caller's hanging up, has the same bytes at the same moment as a new one. No fix is possible but to demand a revision, which would break every plain caller.
+**Held by a proxy.** Such a call has the same bytes at the same moment as a new one, so the pool cannot tell them apart. But it can tell where that matters. If its caller has repeated it and then rerun the job, the job has a cancel and a later rerun. A cancel with no revision now gets 412 in just that state. That costs a plain caller who means it a read of the revision. `JobModelTest` met it in 2 of 100 seeds, and now names one, as our clients do.
 
-**Test.** `LateJobChangeStoriesTest.andOneThatNamesNoRevision`, which failed before.
+A redirect to the same call with a revision would need no change in a caller that follows it, as only one who still waits can. It was not built, as `curl -f` without `-L` would take the redirect for a success.
+
+**What is left.** If nobody repeats the call, the pool has no trace of it. A first cancel that was held up and a first cancel that is new are then the same history, so refusing one refuses every plain cancel.
+
+**Test.** `LateJobChangeStoriesTest.andOneThatNamesNoRevision` and `evenIfAProxyHeldItUntilThen`.

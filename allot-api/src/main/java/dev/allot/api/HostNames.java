@@ -15,7 +15,12 @@ public final class HostNames {
   private HostNames() {}
 
   public static boolean mayBeAlike(String one, String other) {
-    return one.equals(other) || isShortFor(one, other) || isShortFor(other, one);
+    return means(one, other) || isShortFor(other, one);
+  }
+
+  /** A whole name never means a machine that has no domain, as that may be another. */
+  public static boolean means(String name, String machine) {
+    return name.equals(machine) || isShortFor(name, machine);
   }
 
   private static boolean isShortFor(String name, String whole) {
@@ -39,9 +44,6 @@ public final class HostNames {
               if (namesakes.size() > 1) {
                 found.put(shortName, List.copyOf(namesakes));
               }
-              if (namesakes.size() > 1 && namesakes.contains(shortName)) {
-                namesakes.forEach(whole -> found.putIfAbsent(whole, List.of(shortName, whole)));
-              }
             });
     return found;
   }
@@ -63,7 +65,7 @@ public final class HostNames {
     return meant.getFirst();
   }
 
-  private static String shortOf(String name) {
+  public static String shortOf(String name) {
     return name.contains(".") ? name.substring(0, name.indexOf('.')) : name;
   }
 }

@@ -17,16 +17,8 @@ public record Hosts(@Nullable List<String> only, @Nullable List<String> except) 
 
   /** A name that may mean two machines rules out both. Among the others it is refused. */
   public boolean allow(String host) {
-    return (except == null || !names(except, host)) && (only == null || names(only, host));
-  }
-
-  private static boolean names(List<String> names, String host) {
-    for (String name : names) {
-      if (HostNames.mayBeAlike(name, host)) {
-        return true;
-      }
-    }
-    return false;
+    return (except == null || except.stream().noneMatch(name -> HostNames.mayBeAlike(name, host)))
+        && (only == null || only.stream().anyMatch(name -> HostNames.means(name, host)));
   }
 
   /** Digests are stored, so this text never changes. */

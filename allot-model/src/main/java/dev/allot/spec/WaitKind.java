@@ -12,7 +12,10 @@ public enum WaitKind {
   /** No wait: the task takes the job's files, so the job's record must outlast it. */
   @Since(6)
   INPUT("input_from"),
-  /** For no one job: its own must be the first in the line of singletons that has this name. */
+  /**
+   * Its job must be the first in the line of singletons that has this name. To leave that, an ended
+   * queue waits in this way for its own job to be whole.
+   */
   @Since(8)
   TURN("singleton");
 

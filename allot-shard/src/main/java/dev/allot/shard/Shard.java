@@ -183,6 +183,7 @@ public final class Shard {
     metrics = new ShardMetrics(state, () -> writable() && log.room() == Room.AMPLE, loop);
 
     issuer = new JobPermitIssuer(state, log.term(), batch, loop);
+    jobs.onItemsFell = issuer::orderAgain;
     ageing = new Ageing(state, batch, log, loop);
     openedAtAgeMs = state.ageMs;
     sampledAtAgeMs = state.ageMs;

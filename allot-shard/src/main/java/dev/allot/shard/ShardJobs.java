@@ -49,6 +49,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,7 @@ public final class ShardJobs {
   private final Loop loop;
   private final Store ownStore;
   private final Map<Integer, LaneImport> imports = new TreeMap<>();
+  Consumer<JobRef> onItemsFell = _ -> {};
   private Mark mark;
   private @Nullable Recovery recovery;
 
@@ -374,6 +376,7 @@ public final class ShardJobs {
       case Letter.News news -> home.receive(news);
       case Letter.Drop answer -> kept.receive(answer);
       case Letter.Control(JobRef job, JobControl control) -> controls.apply(job, control);
+      case Letter.ItemsFell news -> onItemsFell.accept(news.job().name());
       case Letter.Unpark unpark -> controls.receive(unpark);
       case Letter.Verdict verdict -> gates.receive(verdict);
       case Letter.AskItems asked -> watches.receive(asked);

@@ -434,12 +434,26 @@ public final class JobChanger {
 
     @Override
     boolean isSafe(List<JobRecord> line, JobRevision now, JobRevision then) {
-      return now.standsSince(then) || now.gainedNothingSince(then);
+      // A task that an earlier try has spared may wait by now.
+      return now.standsSince(then) || (!onlyWaiting && now.gainedNothingSince(then));
+    }
+
+    /** Its caller may have repeated it, and gone on, while a proxy held it. */
+    private boolean mayRepeatAnEarlierCancel(List<JobRecord> line) {
+      return terms.revision() == null
+          && line.stream()
+              .dropWhile(job -> job.control().cancelledIn() == null)
+              .anyMatch(job -> job.control().cancelledIn() == null && !job.state().ended());
     }
 
     @Override
     void act(List<JobRecord> line, Runnable then) {
-      if (line.isEmpty()) {
+      if (mayRepeatAnEarlierCancel(line)) {
+        reply.fail(
+            new ApiError(
+                ApiError.Code.OVERTAKEN,
+                "revision: needed, as the job was cancelled and then rerun, and this may be a late copy of that cancel; read it from GET /v1/jobs/revision, or cancel the rerun by its own name"));
+      } else if (line.isEmpty()) {
         // A job whose record was lost may still have tasks.
         forEach(List.of(name), (job, stamp, done) -> cancel(job, _ -> null, stamp, done), then);
       } else {

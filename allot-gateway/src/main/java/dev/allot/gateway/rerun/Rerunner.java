@@ -366,7 +366,7 @@ public final class Rerunner {
         return;
       }
       Runnable take = () -> take(at, page, found, taken);
-      if (at.sending() || sentBefore == null) {
+      if (at.sending() || sentBefore == null || differsOnlyByJobSet()) {
         take.run();
         return;
       }
@@ -384,6 +384,15 @@ public final class Rerunner {
                 }
               },
               reply::fail));
+    }
+
+    /** Limits that were set since its first try have reached the rerun's own tasks too. */
+    private boolean differsOnlyByJobSet() {
+      return sentBefore != null
+          && (sentBefore.control().timeLimitMs() != null
+              || sentBefore.control().maxRunning() != null)
+          && Stream.of(request.memoryMb(), request.slots(), request.timeLimitMs(), request.after())
+              .allMatch(Objects::isNull);
     }
 
     private void choose(List<Task> tasks, Consumer<List<Task>> then) {
@@ -495,6 +504,9 @@ public final class Rerunner {
           answers -> {
             ApiError error =
                 answers.stream()
+                    .filter(
+                        answer ->
+                            answer.status() != Submission.Status.CONFLICT || !differsOnlyByJobSet())
                     .map(Submission::error)
                     .filter(Objects::nonNull)
                     .findFirst()

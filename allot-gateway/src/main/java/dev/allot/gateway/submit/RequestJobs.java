@@ -232,6 +232,19 @@ public final class RequestJobs {
         return;
       }
     }
+    Map<String, JobEntry> singletons = new HashMap<>();
+    for (Member member : members) {
+      String line = member.spec.job().singleton();
+      if (line != null
+          && !singletons.computeIfAbsent(line, _ -> member.entry).equals(member.entry)) {
+        onError.accept(
+            new ApiError(
+                ApiError.Code.INVALID,
+                "singleton: two jobs of this request have '%s', and would take their turns in any order; send each in a request of its own"
+                    .formatted(line)));
+        return;
+      }
+    }
     entries.forEach(
         (name, entry) ->
             entry.siblings =
@@ -677,7 +690,7 @@ public final class RequestJobs {
         opened == null ? JobRef.UNNUMBERED : opened.job().id(),
         opened == null ? 0 : opened.tallies().getOrDefault(shard, JobTally.NONE).tasks(),
         after,
-        member.waitsAreOver && line == null,
+        member.waitsAreOver && (line == null || (opened != null && !opened.tallies().isEmpty())),
         invalid != null || opened == null ? invalid : opened.refusal(),
         member.entry == null ? null : member.entry.control.orNull(),
         !member.sources.isEmpty()

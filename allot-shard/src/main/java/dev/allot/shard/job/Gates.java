@@ -168,7 +168,7 @@ public final class Gates {
       return;
     }
     TaskQueue queue = state.findQueue(asked.queue());
-    if (asked.on().kind() == WaitKind.TURN && singletons.hasLeft(asked)) {
+    if (asked.on().kind() == WaitKind.TURN && !singletons.receive(verdict)) {
       return;
     }
     if (queue == null || !queue.awaitsJobs()) {

@@ -1,6 +1,7 @@
 package dev.allot.shard.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
@@ -74,9 +75,10 @@ final class JobOrder {
     for (Placed placed : turns) {
       Turn turn = placed.turn;
       if (turn.state() == Turn.State.KEPT_BACK) {
-        keptBack.add(turn.kind());
+        keptBack.add(requireNonNullElse(turn.waits(), turn.kind()));
       } else if (turn.state() == Turn.State.UNLISTED
           || keptBack.contains(turn.kind())
+          || keptBack.contains(turn.waits())
           || shards.size() >= free.applyAsInt(placed.part)
           || !stored.covers(job, turn.item())) {
         break;

@@ -1,5 +1,7 @@
 package dev.allot.shard.job;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.allot.codec.Codec;
 import dev.allot.env.Loop;
 import dev.allot.env.Room;
@@ -49,6 +51,9 @@ public final class JobPermitIssuer {
   private final Map<JobRef, SequencedMap<Integer, JobPermitReport.Part>> lines =
       new LinkedHashMap<>();
 
+  /** By shard, the jobs whose unused permits it must give back. Never stored. */
+  private final SetMultimap<Integer, JobRef> recalled = HashMultimap.create();
+
   public final StoredItems stored;
   private final JobOrder order;
 
@@ -95,7 +100,13 @@ public final class JobPermitIssuer {
     lineUp(report);
     List<Integer> more = new ArrayList<>();
     List<JobPermitReport.Part> held = new ArrayList<>();
+    Set<JobRef> toGiveBack = recalled.removeAll(report.shard());
     for (JobPermitReport.Part part : report.parts()) {
+      if (toGiveBack.contains(part.job())) {
+        more.add(JobPermitReport.OVERDRAWN);
+        held.add(part);
+        continue;
+      }
       int granted =
           part.next() == null
               ? grant(report.shard(), part)
@@ -118,6 +129,18 @@ public final class JobPermitIssuer {
     }
     remindFirstInLines();
     remindNextInOrder();
+  }
+
+  /** Lower items come first, on whatever shard, unless higher ones have started. */
+  public void orderAgain(JobRef job) {
+    stored.forget(job);
+    for (JobPermitReport report : List.copyOf(reports.values())) {
+      if (inOrder(report).stream().anyMatch(part -> part.keeps() > 0 && part.job().equals(job))) {
+        recalled.put(report.shard(), job);
+        remind.accept(report.shard());
+      }
+    }
+    lookAgainSoon();
   }
 
   /** Many jobs may hear of their items in one turn, and each look costs them all. */

@@ -8,6 +8,7 @@ import dev.allot.env.Countdown;
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.Dependency;
+import dev.allot.shard.model.JobRef;
 import dev.allot.shard.model.Letter;
 import dev.allot.shard.queue.TaskQueue;
 import dev.allot.shard.state.Parking;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a shard's queues of singletons in their lines, from their first task until they end. */
+/**
+ * Keeps a shard's queues of singletons in their lines, from their first task until their job ends.
+ */
 public final class Singletons {
   /** The shard that has all lines, as one may span lanes. */
   public static final int HOME = 0;
@@ -97,8 +100,20 @@ public final class Singletons {
     placeless.removeAll(id).forEach(Countdown::done);
   }
 
+  /** Answers whether the verdict gives the queue its turn, and is not about its leaving. */
+  boolean receive(Letter.Verdict verdict) {
+    Letter.Follow asked = verdict.of();
+    if (asked.on().id() == JobRef.UNNUMBERED) {
+      return !hasLeft(asked);
+    }
+    mail.post(
+        HOME,
+        new Letter.LeaveLine(asked.follower(), asked.on().id(), asked.queue(), asked.tasks()));
+    return false;
+  }
+
   /** Whether the queue that asked has ended or is gone. Its line is then told so again. */
-  boolean hasLeft(Letter.Follow asked) {
+  private boolean hasLeft(Letter.Follow asked) {
     TaskQueue queue = state.findQueue(asked.queue());
     boolean gone = queue == null || !standsInLine(queue) || !queue.job().equals(asked.follower());
     if (gone) {
@@ -115,11 +130,18 @@ public final class Singletons {
     }
   }
 
+  /** A job that may still gain tasks keeps its place, so its home is asked first. */
   private void leave(Letter.Follow asked) {
-    mail.post(
-        HOME,
-        new Letter.LeaveLine(
-            asked.on().ref(), asked.follower().id(), asked.queue(), asked.tasks()));
+    JobRef job = asked.follower();
+    JobRef line = asked.on().ref();
+    if (job.id() > 0 && job.livesIn(state.lanes)) {
+      Dependency whole = Dependency.on(job, WaitKind.TURN, 0, Dependency.Naming.BY_ID, false);
+      mail.post(
+          job.homeIn(state.lanes),
+          new Letter.Follow(whole, asked.queue(), asked.tasks(), line, 0, null));
+    } else {
+      mail.post(HOME, new Letter.LeaveLine(line, job.id(), asked.queue(), asked.tasks()));
+    }
   }
 
   /** All its letters go by one line of the mail, so that the last comes last. */

@@ -194,6 +194,10 @@ public final class StoredItems {
     return round.awaited.isEmpty();
   }
 
+  void forget(JobRef job) {
+    jobs.remove(job);
+  }
+
   void keepOnly(Set<JobRef> waiting) {
     jobs.keySet().retainAll(waiting);
   }

@@ -57,9 +57,11 @@ public record JobPermitReport(
    *
    * @param priority as it was sent
    * @param kind is equal for tasks that wait for the same things, and so become ready together
+   * @param waits the same whatever peers they need; null if only that keeps the task back
    */
   @Since(7)
-  public record Turn(int priority, long item, int kind, State state) {
+  public record Turn(
+      int priority, long item, int kind, State state, @Since(8) @Nullable Integer waits) {
     /** Such tasks come last. It is not the highest number, which stands for no missing item. */
     public static final long NO_ITEM = Long.MAX_VALUE - 1;
 
@@ -75,6 +77,15 @@ public record JobPermitReport(
       KEPT_BACK,
       /** It stands for tasks that the report leaves out. None may pass it. */
       UNLISTED
+    }
+
+    /** One that stands for no task of a known kind. */
+    public Turn(int priority, long item, State state) {
+      this(priority, item, 0, state, null);
+    }
+
+    public Turn at(int newPriority, long newItem, State newState) {
+      return new Turn(newPriority, newItem, kind, newState, waits);
     }
 
     public static long itemOf(TaskSpec task) {

@@ -43,6 +43,7 @@ public sealed interface Letter {
       case SiblingLeft news -> news.expired.lane();
       case TellWatchers page -> page.lane;
       case Unpark unpark -> unpark.job.lane();
+      case ItemsFell news -> news.job.lane();
       case JoinLine join -> join.asked.on.lane();
       case Placed placed -> placed.asked.on.lane();
       case LeaveLine leave -> leave.line.lane();
@@ -114,6 +115,10 @@ public sealed interface Letter {
   /** To the home of a job that asks for notices: a task has started or, with a failure, ended. */
   @Since(7)
   record News(JobRef job, Notifier.@Nullable Failure failure) implements Letter {}
+
+  /** From the home, to the issuer of the job's permits: lower items are on their way. */
+  @Since(8)
+  record ItemsFell(JobRef job) implements Letter {}
 
   /** From the home. */
   record Control(JobRef job, JobControl control) implements Letter {}

@@ -16,8 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +30,7 @@ final class ItemTurns {
   private static final int MOST_LISTED = 128;
 
   /** Goes before all others. */
-  private static final Turn AGAIN =
-      new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, 0, Turn.State.READY);
+  private static final Turn AGAIN = new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, Turn.State.READY);
 
   private record Listed(Turn turn, @Nullable TaskQueue queue, @Nullable TaskRef task) {
     Listed(Turn turn) {
@@ -45,7 +44,7 @@ final class ItemTurns {
   /** Those of the last report's that have left their queues since. */
   private final Set<TaskRef> gone = new HashSet<>();
 
-  private final ToIntFunction<TaskQueue> priority;
+  private final BooleanSupplier atLevel8;
 
   /** The ready turns of the last report. */
   private List<Listed> asked = List.of();
@@ -53,8 +52,13 @@ final class ItemTurns {
   /** Whether one of those that have a permit may have an item. */
   private boolean anyItemPermitted;
 
-  ItemTurns(ToIntFunction<TaskQueue> priority) {
-    this.priority = priority;
+  ItemTurns(BooleanSupplier atLevel8) {
+    this.atLevel8 = atLevel8;
+  }
+
+  /** Shards hear of a new priority at different times, so it moves no task within its job. */
+  private int priorityOf(TaskQueue queue) {
+    return atLevel8.getAsBoolean() ? queue.key().priority() : queue.priority();
   }
 
   /** Its waiting tasks that may have a permit, less those that pause. */
@@ -155,7 +159,7 @@ final class ItemTurns {
     List<Turn> turns = new ArrayList<>();
     queues.stream()
         .filter(open)
-        .sorted(Comparator.comparingInt(priority).reversed())
+        .sorted(Comparator.comparingInt(this::priorityOf).reversed())
         .flatMap(
             queue ->
                 Stream.concat(queue.returned.stream(), queue.pausing.stream())
@@ -173,9 +177,7 @@ final class ItemTurns {
 
   private Turn turnAgainOf(TaskQueue queue, long index) {
     Long item = queue.load(index).spec().itemInOrder();
-    return item == null
-        ? AGAIN
-        : new Turn(priority.applyAsInt(queue), item, AGAIN.kind(), Turn.State.READY);
+    return item == null ? AGAIN : new Turn(priorityOf(queue), item, Turn.State.READY);
   }
 
   /** An item that stands behind a higher one in its queue shares that one's place. */
@@ -183,9 +185,8 @@ final class ItemTurns {
     long unclaimed = unclaimedIn(queue);
     if (!open && !queue.cancelling && unclaimed < queue.waiting()) {
       // Its retries have given up their permits, and other shards may hear of a release sooner.
-      Turn again =
-          new Turn(AGAIN.priority(), AGAIN.item(), kindOf(queue.key()), Turn.State.KEPT_BACK);
-      all.add(new Listed(again));
+      Turn own = turnOf(queue, AGAIN.item(), Turn.State.KEPT_BACK);
+      all.add(new Listed(own.at(AGAIN.priority(), own.item(), own.state())));
     }
     if (unclaimed == 0 || queue.cancelling) {
       return;
@@ -220,13 +221,11 @@ final class ItemTurns {
       OpenTask task = tasks.get(i);
       item = Math.max(item, Turn.itemOf(task.spec()));
       if (i < most && !permitted.containsEntry(queue, task.ref())) {
-        all.add(
-            new Listed(
-                new Turn(last.priority(), item, last.kind(), Turn.State.READY), queue, task.ref()));
+        all.add(new Listed(last.at(last.priority(), item, Turn.State.READY), queue, task.ref()));
       }
     }
     if (unclaimed > Math.min(most, tasks.size())) {
-      all.add(new Listed(new Turn(last.priority(), item, last.kind(), Turn.State.UNLISTED)));
+      all.add(new Listed(last.at(last.priority(), item, Turn.State.UNLISTED)));
     }
   }
 
@@ -253,18 +252,24 @@ final class ItemTurns {
     return first.isEmpty() ? Long.MIN_VALUE : Turn.itemOf(first.getLast().spec());
   }
 
-  private Turn turnOf(TaskQueue queue, long item, Turn.State state) {
-    return new Turn(priority.applyAsInt(queue), item, kindOf(queue.key()), state);
-  }
-
   /** Shards hear at different times that a job has ended, a time has come or a peer has joined. */
-  private static int kindOf(QueueKey key) {
-    List<Object> waits =
+  private Turn turnOf(TaskQueue queue, long item, Turn.State state) {
+    QueueKey key = queue.key();
+    List<Object> kind =
         List.of(
             key.shape(),
             key.after().stream().map(Dependency::job).toList(),
             key.beginAtMs(),
             key.heldIn() != null);
-    return Hashing.murmur3_32_fixed().hashBytes(Codec.PLAIN.encode(waits)).asInt();
+    boolean onlyLacksAPeer = state == Turn.State.KEPT_BACK && queue.open();
+    Integer waits =
+        atLevel8.getAsBoolean() && !onlyLacksAPeer
+            ? hashOf(List.copyOf(kind.subList(1, kind.size())))
+            : null;
+    return new Turn(priorityOf(queue), item, hashOf(kind), state, waits);
+  }
+
+  private static Integer hashOf(List<Object> parts) {
+    return Hashing.murmur3_32_fixed().hashBytes(Codec.PLAIN.encode(parts)).asInt();
   }
 }

@@ -6,8 +6,8 @@ import dev.allot.shard.model.JobPermitReport.Turn;
 import dev.allot.shard.model.JobRef;
 import dev.allot.task.TaskRef;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,13 +72,9 @@ public final class JobLimit {
   private JobPermitReport.@Nullable Part lastReport;
 
   JobLimit(
-      JobRef job,
-      int home,
-      long batch,
-      Predicate<TaskQueue> placeable,
-      ToIntFunction<TaskQueue> priority) {
+      JobRef job, int home, long batch, Predicate<TaskQueue> placeable, BooleanSupplier atLevel8) {
     newUntilBatch = batch + 1;
-    turns = new ItemTurns(priority);
+    turns = new ItemTurns(atLevel8);
     this.placeable = placeable;
     this.job = job;
     this.home = home;

@@ -136,11 +136,6 @@ public final class JobLimits {
     shapesUnknown = true;
   }
 
-  /** Shards hear of a new priority at different times, so it moves no task within its job. */
-  private int priorityOf(TaskQueue queue) {
-    return atLevel8 ? queue.key().priority() : queue.priority();
-  }
-
   private boolean placeable(TaskQueue queue) {
     if (fitting.size() > SHAPES_REMEMBERED) {
       shapesUnknown = true;
@@ -181,8 +176,7 @@ public final class JobLimits {
               .limits
               .computeIfAbsent(
                   JobRef.named(lane, queue.key().job()),
-                  job ->
-                      new JobLimit(job, home, batch.number(), this::placeable, this::priorityOf));
+                  job -> new JobLimit(job, home, batch.number(), this::placeable, () -> atLevel8));
       limit.loaded = issuer(home).askedAtMs.containsKey(limit.job) && limit.fitsInMemory();
       limit.count(queue, 1);
       queue.limit = limit;

@@ -42,7 +42,7 @@ final class LimitedQueues {
   private record Far(TaskQueue queue, Turn turn, int limit) {}
 
   /** Stands for the turn of a queue that asks for none. */
-  private static final Turn NONE = new Turn(0, Turn.NO_ITEM, 0, Turn.State.KEPT_BACK);
+  private static final Turn NONE = new Turn(0, Turn.NO_ITEM, Turn.State.KEPT_BACK);
 
   /** The oldest first, as they take their turns in the order in which they get permits. */
   final Set<TaskQueue> near = new TreeSet<>(Comparator.comparingLong(queue -> queue.id));
@@ -143,7 +143,7 @@ final class LimitedQueues {
   /** What a report says of the others: none may pass the first that is, or may be, ready. */
   List<Turn> farTurns() {
     if (!sorted()) {
-      return List.of(new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, 0, Turn.State.UNLISTED));
+      return List.of(new Turn(Integer.MAX_VALUE, Long.MIN_VALUE, Turn.State.UNLISTED));
     }
     List<Turn> turns = new ArrayList<>();
     keptBack.stream()

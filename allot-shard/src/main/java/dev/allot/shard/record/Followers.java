@@ -45,7 +45,7 @@ public final class Followers {
 
   public void receive(int shard, Letter.Follow follow) {
     JobRecord record = records.find(follow.on().ref());
-    if (record != null) {
+    if (record != null && follow.on().kind() != WaitKind.TURN) {
       // A restore may have forgotten the seal, and a follower from level 6 never set one.
       records.seal(record);
     }
@@ -134,7 +134,9 @@ public final class Followers {
         follow.metBeforeEra() == null || follow.on().kind() == WaitKind.INPUT
             ? record.verdictOn(follow)
             : record.secondVerdictOn(follow, state::mayHaveLostResults);
-    successors.note(follow, verdict);
+    if (follow.on().kind() != WaitKind.TURN) {
+      successors.note(follow, verdict);
+    }
     return verdict;
   }
 }

@@ -381,6 +381,14 @@ public final class JobRecord {
     return stored != null && whole() && !new JobRecord(stored).whole();
   }
 
+  /** Whether a new request has an item below one that was sent before. */
+  boolean gainedLowerItemsThan(JobRecord before) {
+    Long last = before.lastItem;
+    return last != null
+        && Maps.filterKeys(gaps, request -> !before.gaps.containsKey(request)).values().stream()
+            .anyMatch(gap -> requireNonNullElse(gap.firstItem(), last) < last);
+  }
+
   /** A job that its sender has given up waits for no item. */
   public StoredItems.Sent items() {
     // A large rerun sends its lowest items last.
@@ -538,7 +546,8 @@ public final class JobRecord {
       case SUCCESS -> failure() != null || state() == Job.State.SUCCEEDED;
       case END, FAILURE -> over();
       case EACH -> whole() || state().ended();
-      case INPUT, TURN -> false;
+      case TURN -> !awaitsTasks();
+      case INPUT -> false;
     };
   }
 }

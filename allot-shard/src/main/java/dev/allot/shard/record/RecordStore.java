@@ -263,6 +263,13 @@ public final class RecordStore {
       index.save(storedAt(key), record);
       batch.putShared(key, record.row());
     }
+    if (before != null
+        && record.gainedLowerItemsThan(before)
+        && state.level >= 8
+        && record.ref.livesIn(state.lanes)) {
+      mail.post(
+          state.lanes.get(record.ref.lane()).shards().getFirst(), new Letter.ItemsFell(record.ref));
+    }
     boolean itemsKnown = record.followedByItem && record.becameWhole();
     boolean caughtUp =
         before != null
@@ -271,6 +278,7 @@ public final class RecordStore {
             && record.overOn(state::mayHaveLostResults);
     if (record.followers > 0
         && (itemsKnown
+            || (before != null && before.awaitsTasks() && !record.awaitsTasks())
             || caughtUp
             || (moved && (record.state().ended() || record.failure() != null)))) {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));

@@ -213,7 +213,10 @@ public final class ShardBacklog {
             .allMatch(own -> own.waiting() == 0 || (own.limit != null && own.limit.lacksItem))) {
       return true;
     }
+    // A singleton waits for its turn like those that fill the lane, so only one may come in.
     return task.waitsAreOver()
+        && (task.spec().job().singleton() == null
+            || queues.ofJob(job).stream().allMatch(own -> own.waiting() == 0))
         && queues.waitingTasks() > 0
         && queues.waitingTasks() == queues.awaitingJobs();
   }

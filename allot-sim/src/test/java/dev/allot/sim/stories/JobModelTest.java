@@ -111,7 +111,9 @@ class JobModelTest {
       } else if (draw == 7 && !jobs.isEmpty()) {
         Job job = oneOf(jobs);
         say("cancel " + job.lane() + "/" + job.job());
-        stage.<List<Job>>call((api, reply) -> api.cancelJob(job.lane(), job.job(), reply));
+        String revision = stage.call((api, reply) -> api.jobRevision(job.lane(), job.job(), reply));
+        stage.<List<Job>>call(
+            (api, reply) -> api.cancelJob(job.lane(), job.job(), revision, reply));
         sealed.add(job.id());
       } else if (draw == 8 || draw == 9) {
         for (int left = oneOf(List.of(1, 2, 5)); left > 0; left--) {

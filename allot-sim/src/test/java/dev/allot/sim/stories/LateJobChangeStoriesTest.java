@@ -29,6 +29,7 @@ import dev.allot.rpc.Request;
 import dev.allot.shard.audit.AuditFilter;
 import dev.allot.shard.record.JobRevision;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.Reruns;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import java.util.List;
@@ -119,6 +120,18 @@ class LateJobChangeStoriesTest {
   void andOneThatNamesNoRevision() {
     assertThat(leftOfARerunAfterALateCancel(Request.FindJobs.class, Precondition.NONE, null))
         .isEqualTo(20);
+  }
+
+  @Test
+  void evenIfAProxyHeldItUntilThen() {
+    stage.submit(20, sleep("p", 1_000).needs(List.of("absent")).build());
+    cancel(stage, "p");
+    stage.rerun("a", "p");
+
+    Stage.assertFails(
+        () -> stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "p", reply)),
+        ApiError.Code.OVERTAKEN);
+    assertThat(job(stage, Reruns.nameAfter("p")).waiting()).isEqualTo(20);
   }
 
   @ParameterizedTest

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.Submission;
 import dev.allot.api.Task;
@@ -20,6 +23,7 @@ import dev.allot.testkit.Machine;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -75,6 +79,49 @@ class LostOrderStoriesTest {
     stage.<List<Job>>call(
         (api, reply) -> api.changeJob(new JobChange("a", "j", false, null), null, reply));
     assertAllRunInOrder();
+  }
+
+  @Test
+  void alsoBeforeOneThatHasItsTurnAndNoSlot() {
+    stage.submit(64, STEP.toBuilder().job(null).maxRunning(null).sleepMs(5_000L).build());
+    stage.world.runForMs(1_000);
+    stage.submit(items(STEP).subList(2, ITEMS));
+    stage.world.runForMs(1_000);
+    stage.submit(items(STEP).subList(0, 2));
+
+    assertAllRunInOrder();
+  }
+
+  @Test
+  @Tag("sweep")
+  void andOnAShardThatHadNoneOfTheirJob() {
+    Stage crowded = new Stage(8, Map.of("a", lane(1)), peers(4, 32));
+    crowded.submit(128, STEP.toBuilder().job(null).maxRunning(null).sleepMs(20_000L).build());
+    crowded.world.runForMs(1_000);
+    for (List<Integer> items : List.of(List.of(1, 4, 5), List.of(2, 3))) {
+      for (int first = 0; first < 4_000; first += 500) {
+        crowded.submit(
+            IntStream.range(first, first + 500)
+                .boxed()
+                .flatMap(
+                    job ->
+                        items.stream()
+                            .map(i -> STEP.toBuilder().job("j" + job).key("j" + job + ":" + i)))
+                .map(TaskRequest.Builder::build)
+                .toList());
+      }
+    }
+    assertThat(crowded.runs(run -> run.request().job() != null)).isEmpty();
+    crowded.world.runForMs(21_000);
+
+    var runs = crowded.runs(run -> run.request().job() != null);
+    assertThat(Multimaps.index(runs, run -> run.request().job()).asMap().values())
+        .anyMatch(job -> job.size() > 1)
+        .allSatisfy(
+            job ->
+                assertThat(job)
+                    .map(run -> Iterables.getLast(Splitter.on(':').split(run.request().key())))
+                    .isEqualTo(List.of("1", "2", "3", "4", "5").subList(0, job.size())));
   }
 
   @Test
@@ -194,6 +241,38 @@ class LostOrderStoriesTest {
     stage.<List<Submission>>call((api, reply) -> api.submit(array, null, reply));
 
     assertAllRunInOrder();
+  }
+
+  @Test
+  void stepsOfDifferentSizesKeepTheirOrderThroughARelease() {
+    stage.submit(
+        IntStream.rangeClosed(1, ITEMS)
+            .mapToObj(i -> STEP.toBuilder().key("j:" + i).slots(1 + i % 7).hold(true).build())
+            .toList());
+    // Each peer in turn hears late of a release.
+    for (int host = 0; host < 8; host++) {
+      Machine late = stage.pool.host(host).machine();
+      late.disk().setSyncDelayMs(100);
+      for (boolean held : List.of(false, true)) {
+        var change = new JobChange("a", "j", held, null);
+        stage.<List<Job>>call((api, reply) -> api.changeJob(change, null, reply));
+      }
+      late.disk().setSyncDelayMs(0);
+    }
+    limitAndRelease(stage);
+
+    assertAllRunInOrder();
+  }
+
+  @Test
+  void aRerunCanBeRepeatedAfterItsJobGotALimit() {
+    stage.submit(items(STEP.toBuilder().maxRunning(null).hold(true).build()));
+    stage.<List<Job>>call((api, reply) -> api.cancelJob("a", "j", reply));
+    var rerun = new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null);
+    stage.rerun(rerun);
+    limitAndRelease(stage);
+
+    assertThat(stage.rerun(rerun).tasks()).isEqualTo(ITEMS);
   }
 
   @Test

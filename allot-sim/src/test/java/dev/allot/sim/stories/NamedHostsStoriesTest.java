@@ -44,7 +44,17 @@ class NamedHostsStoriesTest {
     assertThatThrownBy(() -> stage.submit(1, on("w0"))).hasMessageContaining("w0.east or w0.west");
     assertThat(stage.send(List.of(on("w0").withKey("first"))).getFirst().id()).isEqualTo(first);
     assertThat(stage.submit(1, on("w0.west"))).hasSize(1);
-    join("w0");
-    assertThatThrownBy(() -> stage.submit(1, on("w0.west"))).hasMessageContaining("w0 or w0.west");
+  }
+
+  @Test
+  void aWholeNameNeverMeansAMachineWithNoDomain() {
+    List<String> ids = stage.submit(1, on("db.prod"));
+    join("db");
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.WAITING);
+    assertThatThrownBy(() -> stage.submit(1, on("db.prod"))).hasMessageContaining("give 'db'");
+    join("db.prod");
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+    assertThat(stage.submit(1, on("db.prod"))).hasSize(1);
   }
 }

@@ -5,6 +5,9 @@ import static dev.allot.sim.stories.PipelineStage.sleep;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.ApiError;
+import dev.allot.api.Lanes;
+import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
@@ -120,6 +123,43 @@ class SingletonStoriesTest {
     assertThat(PipelineStage.whyText(stage, last)).contains("the earlier jobs with the singleton");
     stage.world.runForMs(10_000);
     assertThat(turns()).containsExactly(0, 2, 4);
+  }
+
+  @Test
+  void aJobKeepsItsTurnWhileItMayGainTasks() {
+    List<TaskRequest> first = job(0, 2, 100);
+    stage.send(first.subList(0, 1), new OpenPart("a", "j0", "p", 1L, false));
+    stage.submit(job(1, 1, 100));
+    stage.world.runForMs(2_000);
+    stage.send(first.subList(1, 2));
+    stage.world.runForMs(2_000);
+    stage.close("a", "j0", "p");
+    stage.world.runForMs(2_000);
+
+    assertThat(turns()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void andTakesItsRestInALaneThatIsFullOfLaterOnes() {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, null, null, 20L)));
+    List<TaskRequest> first =
+        job(0, 6, 10).stream().map(task -> task.toBuilder().jobSize(6).build()).toList();
+    stage.submit(first.subList(0, 1));
+    stage.world.runForMs(1_000);
+    stage.submit(job(1, 20, 10));
+    for (int tries = 0; tries < 10; tries++) {
+      stage.send(first);
+      stage.world.runForMs(1_000);
+    }
+
+    assertThat(turns()).hasSize(26).isSorted();
+  }
+
+  @Test
+  void twoOfOneLineInOneRequestAreRefused() {
+    Stage.assertFails(
+        () -> stage.send(List.of(job(0, 1, 10).getFirst(), job(1, 1, 10).getFirst())),
+        ApiError.Code.INVALID);
   }
 
   @Test

@@ -63,6 +63,21 @@ class WaitingCancelStoriesTest {
   }
 
   @Test
+  void aLateCopySparesWhatItsFirstTrySpared() {
+    stage.submit(1, sleep("j", 1).hold(true).build());
+    String revision = stage.call((api, reply) -> api.jobRevision("a", "j", reply));
+    cancel(List.of());
+
+    Stage.assertFails(
+        () ->
+            stage.<List<Job>>call(
+                (api, reply) ->
+                    api.cancelJob(new JobCancel("a", "j", true, null), revision, reply)),
+        ApiError.Code.OVERTAKEN);
+    assertThat(job(stage, "j").waiting()).isEqualTo(1);
+  }
+
+  @Test
   void aTaskThatPausesBeforeItsRetryWaitsToo() {
     stage.submit(3, PipelineStage.failing("j").retries(20).build());
     stage.world.runForMs(10_000);

@@ -113,6 +113,10 @@ public record SlurmJob(
     return Math.max(number(SlurmTag.NODES, 1), hosts().size());
   }
 
+  public boolean awaitsJobs() {
+    return reason.equals(reasonOf(Explanation.Cause.AFTER_JOB));
+  }
+
   public boolean awaitsItsNode() {
     return reason.equals(reasonOf(Explanation.Cause.SUSPENDED));
   }

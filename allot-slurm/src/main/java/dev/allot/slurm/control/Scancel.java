@@ -1,5 +1,7 @@
 package dev.allot.slurm.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiException;
 import dev.allot.api.Job;
 import dev.allot.api.JobCancel;
@@ -18,8 +20,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -114,10 +118,50 @@ public final class Scancel implements SlurmProgram {
             .map(SlurmJobId::job)
             .collect(Collectors.toSet());
     if (!filtered && whole.size() == ids.size()) {
-      return forEach(
-          ids, id -> pool.record(id.job()).ifPresent(job -> cancelJob(job.lane(), job.job())));
+      return cancelWhole(ids, pool.folding(true));
     }
     return cancel(options, ids, whole, pool);
+  }
+
+  private int cancelWhole(List<SlurmJobId> ids, SlurmJobs pool) {
+    Map<Long, Job> jobs = new ConcurrentHashMap<>();
+    Map<Long, List<SlurmJob>> shown = new ConcurrentHashMap<>();
+    int exitCode =
+        forEach(
+            ids,
+            id ->
+                pool.record(id.job())
+                    .ifPresent(
+                        job -> {
+                          jobs.put(id.job(), job);
+                          if (ids.size() > 1 && job.waiting() > 0) {
+                            shown.put(id.job(), pool.withIds(List.of(id)));
+                          }
+                        }));
+    return Math.max(
+        exitCode,
+        followersFirst(
+            List.copyOf(jobs.values()),
+            job -> shown.getOrDefault(job.id(), List.of()),
+            job -> cancelJob(job.lane(), job.job())));
+  }
+
+  /** The end of a job would start one that waits for it, so those go one by one, newest first. */
+  private <T> int followersFirst(
+      List<T> targets, Function<T, List<SlurmJob>> shown, Consumer<T> cancel) {
+    Map<Boolean, List<T>> byWait =
+        targets.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    target -> shown.apply(target).stream().anyMatch(SlurmJob::awaitsJobs)));
+    int exitCode =
+        requireNonNull(byWait.get(true)).stream()
+            .sorted(
+                Comparator.comparing(
+                    target -> shown.apply(target).getFirst(), SlurmJob.BY_SUBMISSION.reversed()))
+            .map(target -> forEach(List.of(target), cancel))
+            .reduce(0, Math::max);
+    return Math.max(exitCode, forEach(requireNonNull(byWait.get(false)), cancel));
   }
 
   private int cancel(SlurmOptions options, List<SlurmJobId> ids, Set<Long> whole, SlurmJobs pool) {
@@ -134,8 +178,9 @@ public final class Scancel implements SlurmProgram {
       found = find(options, ids, pool.folding(false));
     }
     if (onlyWaiting) {
-      return forEach(
+      return followersFirst(
           List.copyOf(found.stream().collect(Collectors.groupingBy(SlurmJob::job)).values()),
+          waiting -> waiting,
           waiting -> cancelWaiting(waiting, withItsJob));
     }
     List<SlurmJob> targets =
@@ -144,8 +189,9 @@ public final class Scancel implements SlurmProgram {
             .sorted(Comparator.comparing(SlurmJob::state))
             .filter(job -> !withItsJob.test(job) || seen.add(job.job()))
             .toList();
-    return forEach(
+    return followersFirst(
         targets,
+        List::of,
         job -> {
           if (withItsJob.test(job)) {
             cancelJob(job.lane(), job.poolName());

@@ -1,0 +1,13 @@
+# An open singleton lost its turn (turns-1, turns-2, turns-4 and turns-11)
+
+A model tester of jobs found these in [the new lines](../lines-of-singletons.md). They were never released.
+
+**How it showed.** Two executors with one `singleton` ran their steps in between each other's. A follower took the turn from the job that it waited for. Jobs of one request took their places in any order, and then waited for each other. A lane that was full of followers refused a singleton's rest for ever.
+
+**Cause.** A job stood in line only while it had unfinished tasks. A request's jobs reach their shards at once. A singleton never counted as a task whose waits are over.
+
+**Fix.** A queue that has ended asks its job's home, and leaves the line once the job is whole or given up. Two jobs of one line in a request are refused. A singleton that already has tasks may put one more on each shard of a lane that is full of waiting followers.
+
+**Cost.** A turn passes two letters later. A singleton whose sender died keeps its line waiting until `allot job close`, as it does its followers.
+
+**Tests.** Three stories in `SingletonStoriesTest`.
