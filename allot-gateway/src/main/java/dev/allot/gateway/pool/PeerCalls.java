@@ -12,6 +12,7 @@ import dev.allot.membership.Membership;
 import dev.allot.view.Member;
 import dev.allot.view.PoolConfig;
 import dev.allot.view.Revision;
+import dev.allot.view.Roster;
 import dev.allot.view.Seat;
 import dev.allot.view.View;
 import java.util.ArrayList;
@@ -22,6 +23,11 @@ import java.util.stream.Stream;
 
 /** Lists peers, cordons them, and forgets their disks. */
 public final class PeerCalls {
+  /**
+   * Most workers that are gone never come back. Only a further cordon ends the oldest of theirs.
+   */
+  static final int MOST_GONE_CORDONED = 1_000;
+
   private final Loop loop;
   private final WholeViews whole;
   private final Membership membership;
@@ -54,7 +60,7 @@ public final class PeerCalls {
                     view -> {
                       named.clear();
                       named.addAll(find(view, name));
-                      revision.ok(revision(poolConfig, named, on));
+                      revision.ok(revision(poolConfig, view.roster(), named, on));
                     })),
         Reply.of(_ -> whole.get(reply.mapping(view -> describe(view, named))), reply::fail));
   }
@@ -125,7 +131,7 @@ public final class PeerCalls {
         .flatMap(peers -> peers.stream());
   }
 
-  private static Revision revision(PoolConfig poolConfig, List<Member> named, boolean on) {
+  static Revision revision(PoolConfig poolConfig, Roster roster, List<Member> named, boolean on) {
     List<Member> cordons = new ArrayList<>(poolConfig.cordons());
     for (Member peer : named) {
       cordons.removeIf(peer::samePeerAs);
@@ -133,6 +139,12 @@ public final class PeerCalls {
         cordons.add(peer);
       }
     }
+    List<Member> gone =
+        cordons.stream()
+            .filter(each -> each.workerOnly() && roster.livesOf(each).isEmpty())
+            .toList();
+    cordons.removeAll(
+        Set.copyOf(gone.subList(0, on ? Math.max(0, gone.size() - MOST_GONE_CORDONED) : 0)));
     return Revision.ofCordons(cordons);
   }
 

@@ -53,9 +53,6 @@ public final class ViewDraft {
   /** With fewer, no majority of three seats would be left. */
   private static final int MIN_TRUSTED = 2;
 
-  /** A worker's cordon outlasts a restart, but most workers that are gone never come back. */
-  private static final int MOST_CORDONS_OF_GONE_WORKERS = 32;
-
   private final AgreedView base;
   private final long wallMs;
   private final Map<PeerId, Member> changed = new LinkedHashMap<>();
@@ -578,16 +575,7 @@ public final class ViewDraft {
 
   /** A cordon follows its peer to a new disk or node id, or a change of both would shed it. */
   private static List<Member> presentCordons(PoolConfig poolConfig, Roster roster) {
-    List<Member> ofGoneWorkers =
-        poolConfig.cordons().stream()
-            .filter(cordon -> cordon.workerOnly() && roster.livesOf(cordon).isEmpty())
-            .toList();
-    Set<Member> lapsed =
-        Set.copyOf(
-            ofGoneWorkers.subList(
-                0, Math.max(0, ofGoneWorkers.size() - MOST_CORDONS_OF_GONE_WORKERS)));
     return poolConfig.cordons().stream()
-        .filter(cordon -> !lapsed.contains(cordon))
         .map(
             cordon ->
                 heirsOf(cordon, roster)

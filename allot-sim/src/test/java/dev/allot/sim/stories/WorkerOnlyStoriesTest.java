@@ -102,17 +102,17 @@ class WorkerOnlyStoriesTest {
   }
 
   @Test
-  void theCordonsOfWorkersThatAreGoneDoNotPileUp() {
+  void theCordonsOfARackOutlastItsAbsence() {
     Stage stage = withWorkers(40);
     for (SimulatedHost host : workersOf(stage)) {
       stage.<List<Peers.Peer>>call((api, reply) -> api.cordon(host.name(), true, reply));
     }
-    SimulatedHost last = workersOf(stage).getLast();
+    SimulatedHost first = workersOf(stage).getFirst();
     workersOf(stage).forEach(stage.pool::retire);
     stage.world.runForMs(30_000);
-    assertThat(stage.view().poolConfig().cordons()).hasSize(32);
+    assertThat(stage.view().poolConfig().cordons()).hasSize(40);
 
-    stage.pool.start(last);
+    stage.pool.start(first);
     stage.world.runForMs(1000);
     assertThat(stage.view().members())
         .filteredOn(Member::workerOnly)
