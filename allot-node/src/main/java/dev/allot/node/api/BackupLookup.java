@@ -14,6 +14,7 @@ import dev.allot.env.PeerId;
 import dev.allot.filestore.BackupStore;
 import dev.allot.filestore.StoredOutput;
 import dev.allot.node.http.ApiRequest;
+import dev.allot.task.TaskId;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.io.IOException;
@@ -47,7 +48,16 @@ final class BackupLookup {
   private final Supplier<View> before;
 
   /** Output that no member gave, with the peer that printed it. */
-  private final Map<String, PeerId> denied = new ConcurrentHashMap<>();
+  private final Map<String, Printer> denied = new ConcurrentHashMap<>();
+
+  private record Printer(PeerId peer, TaskId task) {
+    /** A restored pool has never heard of the peers on which its old tasks ran. */
+    boolean leftWithAnEarlierPool(View view) {
+      return task.ref().queue() < view.poolConfig().restoredInEra(task.shard())
+          && Stream.concat(view.members().stream(), view.gone().stream())
+              .noneMatch(known -> known.id().mayShareDiskWith(peer));
+    }
+  }
 
   /** The store and its copies are null together. Longer output than {@code mostBytes} is left. */
   BackupLookup(
@@ -130,7 +140,10 @@ final class BackupLookup {
             .map(Member::id)
             .toList();
     return denied.entrySet().stream()
-        .filter(each -> sure.stream().anyMatch(each.getValue()::mayShareDiskWith))
+        .filter(
+            each ->
+                sure.stream().anyMatch(each.getValue().peer()::mayShareDiskWith)
+                    || each.getValue().leftWithAnEarlierPool(after))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -188,7 +201,11 @@ final class BackupLookup {
   private void deny(String key, Task task, int attempt) {
     String peer = task.peerOf(attempt);
     if (peer != null) {
-      denied.put(key, new PeerId(HexFormat.fromHexDigitsToLong(peer)));
+      denied.put(
+          key,
+          new Printer(
+              new PeerId(HexFormat.fromHexDigitsToLong(peer)),
+              requireNonNull(TaskId.parse(task.id()))));
     }
   }
 
