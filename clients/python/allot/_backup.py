@@ -43,12 +43,17 @@ def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None
     folder = _Folder(path) if path.is_dir() else None
     last = path
     if folder:
-        number, last = max(_backups_in(path), default=(0, path))
+        number, _ = max(found := _backups_in(path), default=(0, path))
+        last = next((each for _, each in sorted(found, reverse=True) if _has_objects(each)), path)
         date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
         # The random part keeps two backups that begin together from replacing each other.
         path /= f"{number + 1:06}-{date}-{uuid.uuid4().hex[:8]}.backup"
     elif path.exists() and not path.is_file():
         raise ValueError(f"{path} is not a plain file or a folder")
+    elif not files and _has_objects(path):
+        raise ValueError(
+            f"{path} may have the last copy of tasks' files, so save a backup without them elsewhere"
+        )
     with _draft(path) as file, closing(_Earlier(last)) as earlier:
         manifest = _write(transport, file, path.parent, folder, earlier, files, skip_lost)
     _sync(path.parent)
@@ -72,6 +77,11 @@ def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None
 def _backups_in(folder: Path) -> list[tuple[int, Path]]:
     named = ((_NAME_IN_FOLDER.fullmatch(path.name), path) for path in folder.iterdir())
     return [(int(name[1]), path) for name, path in named if name]
+
+
+def _has_objects(path: Path) -> bool:
+    with closing(_Earlier(path)) as backup:
+        return any(backup.objects())
 
 
 @contextmanager

@@ -5,6 +5,7 @@ import static dev.allot.cli.StandInPeer.SOUND;
 import static dev.allot.cli.StandInPeer.outputs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.allot.api.BackupObject;
 import dev.allot.api.BackupPage;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -33,6 +35,27 @@ class BackupCommandsTest {
 
     assertThat(shell.fails("backup", folder.resolve("pool.backup").toString()))
         .contains("lacks 1 of its objects", "/output/0-1-1.");
+  }
+
+  @Test
+  void aBackupWithoutFilesHidesNoneThatAnEarlierOneHas() {
+    List<BackupObject> output = outputs(0, 1);
+    var stored = new AtomicReference<>(Map.of(output.getFirst().key(), SOUND));
+    peer.answer("/v1/backup/p/shards/0", _ -> new BackupPage(SOUND, null, output));
+    peer.answer("/v1/backup/objects", _ -> ABSENT);
+    peer.answer("/v1/backup/objects/small", _ -> Map.of("objects", stored.get()));
+    peer.answer("/v1/tasks/0-1-0", _ -> Map.of("id", "0-1-0"));
+    var shell = new Shell(folder).with("ALLOT_URL", peer.url()).with("ALLOT_TOKEN", "token");
+    String file = folder.resolve("pool.backup").toString();
+    String nightly = folder + "/nightly/";
+    List.of(file, nightly).forEach(path -> shell.ok("backup", path));
+    stored.set(Map.of());
+
+    assertThat(shell.fails("backup", file, "--without-files")).contains("the last copy");
+    var _ = shell.ok("backup", nightly, "--without-files");
+
+    assertThat(List.of(file, nightly))
+        .allSatisfy(path -> assertThat(shell.ok("backup", path)).contains("with 1 object"));
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
@@ -151,13 +150,33 @@ public final class BackupFile implements Closeable {
     return open(file, true);
   }
 
+  /** The newest in a folder that holds files. It is the path itself if there is no such one. */
+  public static Path lastWithFiles(Path path) throws IOException {
+    for (Path file : Files.isDirectory(path) ? newestFirst(path) : List.<Path>of()) {
+      if (hasObjects(file)) {
+        return file;
+      }
+    }
+    return path;
+  }
+
+  /** False if it is no backup, or one that is too damaged to say. */
+  static boolean hasObjects(Path file) {
+    try (BackupFile backup = open(file, false)) {
+      return backup.holdsFiles() && backup.entry(OBJECTS).getSize() > 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /**
    * Unless it {@code checksAll}, it is only good for objects, each of which is checked when read.
    */
   static BackupFile open(Path file, boolean checksAll) throws IOException {
     if (Files.isDirectory(file)) {
       return open(
-          newestIn(file)
+          newestFirst(file).stream()
+              .findFirst()
               .orElseThrow(() -> new IOException("the folder " + file + " has no backup")),
           checksAll);
     }
@@ -252,11 +271,15 @@ public final class BackupFile implements Closeable {
     }
   }
 
-  private static Optional<Path> newestIn(Path folder) throws IOException {
+  private static List<Path> newestFirst(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files
           .filter(file -> numberOf(file) >= 0)
-          .max(Comparator.comparingLong(BackupFile::numberOf).thenComparing(Path::toString));
+          .sorted(
+              Comparator.comparingLong(BackupFile::numberOf)
+                  .thenComparing(Path::toString)
+                  .reversed())
+          .toList();
     }
   }
 
@@ -267,7 +290,7 @@ public final class BackupFile implements Closeable {
 
   /** The random part keeps two backups that begin together from replacing each other. */
   static Path nextIn(Path folder) throws IOException {
-    long number = newestIn(folder).map(BackupFile::numberOf).orElse(0L) + 1;
+    long number = newestFirst(folder).stream().findFirst().map(BackupFile::numberOf).orElse(0L) + 1;
     return folder.resolve(
         String.format(
             Locale.ROOT,

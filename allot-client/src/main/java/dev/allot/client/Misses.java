@@ -69,7 +69,7 @@ final class Misses implements Closeable {
   /** What is damaged must not keep a sound backup from taking its place. */
   private @Nullable BackupFile openEarlier() {
     try {
-      return earlier == null ? null : BackupFile.open(earlier, false);
+      return earlier == null ? null : BackupFile.open(BackupFile.lastWithFiles(earlier), false);
     } catch (IOException _) {
       return null;
     }

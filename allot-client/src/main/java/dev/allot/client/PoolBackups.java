@@ -112,6 +112,11 @@ public final class PoolBackups {
     if (folder == null && Files.exists(real) && !Files.isRegularFile(real)) {
       throw new IOException(path + " is not a plain file or a folder");
     }
+    if (folder == null && !withFiles && BackupFile.hasObjects(real)) {
+      throw new IOException(
+          path
+              + " may have the last copy of tasks' files, so save a backup without them elsewhere");
+    }
     Path target = folder == null ? real : BackupFile.nextIn(real);
     Path scratch = requireNonNull(target.getParent());
     var written = new AtomicReference<Saved>();

@@ -76,7 +76,7 @@ public final class RestoreCommand extends Subcommand {
     }
     try (BackupFile backup =
         withoutFiles || onlyFiles
-            ? BackupFile.openWithObjectsUnchecked(file)
+            ? BackupFile.openWithObjectsUnchecked(onlyFiles ? BackupFile.lastWithFiles(file) : file)
             : BackupFile.open(file)) {
       String date = Text.time(backup.head().takenAtMs());
       BackupFile.Gap gap = backup.gap();
