@@ -29,3 +29,20 @@ Work that is taken back is now kept in two generations of a minute each, so no a
 A first try (dea308b1f) counted a fall in lag as use only if one of the lane's tasks had ended in the last 5 s. It passed that story too, but lost what was due during a change of owner: `SumsStoriesTest.aNewOwnerLosesNoDues` got 97.5%. It was removed.
 
 Neither mended the other two. With the first try, a peer that joins gave steps from 3.0 to over 5 slots for 4, and an owner that came back gave 15.3 and then 29.8 for 20. There a shard carries its last due on, while the decider gives the lane's due to whichever shard it renews next. A mend would have the decider count dues for each shard, and drop those of a silent one. That was not built.
+
+## The mend (Q73 and page-2 of 0.9.0)
+
+The two causes hid each other. The decider gave a lane's whole due to the shard that it renewed first, so one shard's rate was anything from nothing to all of it, and a new owner carried that rate on. Now the due is spread by the time for which each shard has waited, and a new owner carries nothing on. A change of owner then loses only that shard's part of a second or two.
+
+Three lanes ran on five stable peers and three workers, in eight seeds each with a full and a half-empty pool. These are the lowest and highest due in a step of 10 s, over the true one:
+
+| Design | A peer joins | Is paused for 7 s | Crashes | Steps over 20% off, of 1,152 |
+| --- | --- | --- | --- | --- |
+| Before | 0.89 to 1.18 | 0.79 to 1.49 | 0.85 to 1.43 | 38 |
+| Even parts, carried on | 0.94 to 1.10 | 0.82 to 1.49 | 0.88 to 1.43 | 15 |
+| Even parts, kept for each shard, and not carried on | 0.94 to 1.06 | 0.78 to 1.12 | 0.85 to 1.07 | 1 |
+| **Parts by time waited, and not carried on** | 0.90 to 1.10 | 0.73 to 1.11 | 0.79 to 1.07 | 5 |
+
+The last keeps nothing for each shard, so nothing is lost when a trickle leaves one. `norDoesAPeerThatJoins` and `norDoesAnOwnerThatComesBack` were expected to fail, and pass. page-2 was seen once on real peers, and was not run again.
+
+**Cost.** The error now leans low: over the 80 s around a fault, a lane's due was 94 to 102% of what it got, where it was 97 to 112%. With three of five peers down for 12 s, every design gave steps from 0 to twice the due.

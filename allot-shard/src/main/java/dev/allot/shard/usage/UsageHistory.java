@@ -60,9 +60,8 @@ public final class UsageHistory {
     // The last owner's clock may have been a little ahead of this one, or plainly wrong.
     lastSampleWallMs = openedAtMs < wallMs + USAGE_SAMPLE_MS ? openedAtMs : wallMs;
     changedAtWallMs = lastSampleWallMs;
-    if (!state.restarted && wallMs - lastSampleWallMs <= LONGEST_TAKEOVER_MS && busy()) {
-      carryDuesOn(wallMs);
-    } else if (hasRoom()) {
+    boolean goesOn = !state.restarted && wallMs - lastSampleWallMs <= LONGEST_TAKEOVER_MS && busy();
+    if (!goesOn && hasRoom()) {
       long endMs = Math.clamp(wallMs, lastSampleWallMs + 1, lastSampleWallMs + USAGE_SAMPLE_MS);
       endPeriod(endMs, Math.max(endMs, wallMs));
     }
@@ -74,26 +73,6 @@ public final class UsageHistory {
 
   private static boolean busy(LanePart lanePart) {
     return lanePart.meter().claimedSlots() > 0 || lanePart.waitingTasks() > 0;
-  }
-
-  /**
-   * Workers tell a new owner what runs have used meanwhile, but nobody knows what was due. It is
-   * taken to have gone on as in the last period, or if there was none, to be what was used.
-   */
-  private void carryDuesOn(long wallMs) {
-    UsageSample before = batch.get(RowKeys.usage(lastSampleWallMs), UsageSample.class);
-    for (LanePart lanePart : state.laneParts.values()) {
-      long dueMs = lastSample.totalOf(lanePart.serial).dueMs();
-      long gainedMs = before == null ? 0 : dueMs - before.totalOf(lanePart.serial).dueMs();
-      if (before != null && gainedMs > 0 && busy(lanePart)) {
-        double slots = (double) gainedMs / (lastSampleWallMs - startOf(before, lastSampleWallMs));
-        lanePart.dueMs =
-            Math.max(lanePart.dueMs, (double) dueMs + slots * (double) (wallMs - lastSampleWallMs));
-      } else if (busy(lanePart)) {
-        long servedMs = lanePart.serviceMs() - lastSample.totalOf(lanePart.serial).serviceMs();
-        lanePart.dueMs = Math.max(lanePart.dueMs, (double) (dueMs + servedMs));
-      }
-    }
   }
 
   public void sampleUsage(long wallMs) {

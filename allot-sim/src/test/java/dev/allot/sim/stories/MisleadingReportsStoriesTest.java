@@ -65,7 +65,6 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("some of the work of a peer that comes back is due a second time")
   void norDoesAnOwnerThatComesBack() {
     Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 4));
     stage.submit(20, Stage.sleep("a", 600_000));
@@ -80,7 +79,6 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("last-shares-1: too much is due while shards move to a new peer")
   void norDoesAPeerThatJoins() {
     Map<String, Lanes.Node> lanes =
         Stream.of("a", "b", "c", "d", "e", "f").collect(toMap(name -> name, _ -> lane(1)));
