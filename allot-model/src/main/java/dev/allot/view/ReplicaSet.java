@@ -114,7 +114,7 @@ public record ReplicaSet(
 
   /** The absent for which stand-ins put off copying. None once a further failure leaves too few. */
   public List<Seat> awaited() {
-    return inGrace() && seats.stream().filter(Seat::whole).count() > COPIES ? absent() : List.of();
+    return inGrace() && seats.stream().filter(Seat::whole).count() >= COPIES ? absent() : List.of();
   }
 
   /** Whether the seat's disk has been absent, and may not have been patched yet. */
