@@ -19,6 +19,7 @@ import dev.allot.lane.FileLane;
 import dev.allot.spec.TaskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,24 @@ class FileStoreTest extends StoreCase {
     peer.putPiece(digest(text), text.getBytes(UTF_8));
 
     assertThat(fileOf(text)).exists();
+  }
+
+  @Test
+  void aPeerThatDiesBeforeItsFirstPieceCostsTheNextAttemptNoFiles() throws IOException {
+    String first = "x".repeat(700_000);
+    String second = "y".repeat(700_000);
+    List<String> sets = new ArrayList<>();
+    for (String text : List.of(first, second)) {
+      sets.add(send(text));
+      Files.delete(fileOf(text));
+    }
+    for (String set : sets) {
+      depot(LANE).collectingFor("1", 0, new HashSet<>()).putSet(set, depot(LANE).set(set));
+    }
+
+    send(second);
+
+    assertThat(fileOf(second)).exists();
   }
 
   @Test
