@@ -3,11 +3,9 @@ package dev.allot.filestore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
@@ -121,20 +119,12 @@ final class Quotas {
     var _ = usedBytes(lane);
     synchronized (use) {
       requireRoom(lane, bytesByKey);
-      if (reserve && uncharged(use, bytesByKey) > (lane.quotaBytes() - use.bytes) / PARTS_OF_ROOM) {
-        String note = Joiner.on('\n').withKeyValueSeparator(' ').join(bytesByKey);
-        store.put(notesOf(lane) + UUID.randomUUID(), note.getBytes(UTF_8));
-      }
       if (reserve) {
         use.bytes += uncharged(use, bytesByKey);
         use.beingWritten.putAll(bytesByKey);
       }
       bytesByKey.keySet().forEach(key -> (reserve ? charged : admitted).add(key, lane));
     }
-  }
-
-  private static String notesOf(FileLane lane) {
-    return new ObjectKeys(lane.identity()).all() + "reserved/";
   }
 
   private long uncharged(Use use, Map<String, Integer> bytesByKey) {
@@ -152,17 +142,6 @@ final class Quotas {
       return;
     }
     Map<String, Integer> unlisted = new HashMap<>(use.beingWritten);
-    for (ObjectStore.Listed note : store.list(notesOf(lane))) {
-      byte[] text = store.get(note.key());
-      if (text != null
-          && System.currentTimeMillis() - note.writtenAtMs() < LONGEST_RESERVATION.toMillis()) {
-        Splitter.on('\n')
-            .withKeyValueSeparator(' ')
-            .split(new String(text, UTF_8))
-            .forEach((key, bytes) -> unlisted.put(key, Integer.valueOf(bytes)));
-      }
-    }
-    unlisted.keySet().removeAll(Sets.difference(wanted.keySet(), use.beingWritten.keySet()));
     var census =
         new LaneCensus(
             store,
