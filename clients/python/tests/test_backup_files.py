@@ -342,6 +342,24 @@ class BackupFilesTest(unittest.TestCase):
             self.assertLess(before, objects_of(backup))
             self.assertIn("is whole", self.allot("restore", "--check", str(backup)))
 
+    def test_a_backup_without_files_hides_none_that_an_earlier_one_has(self) -> None:
+        pool = self.found()
+        pool.run(TaskRequest("a", ["false"], send=[pool.files("a").send_as({"input": b"sent"})]))
+        file, nightly = self.folder / "pool.backup", self.folder / "nightly"
+        nightly.mkdir()
+        pool.backup(file)
+        pool.backup(nightly)
+        [lost] = self.store.glob("lanes/*/pieces/*/*")
+        lost.unlink()
+
+        with self.assertRaisesRegex(ValueError, "the last copy"):
+            pool.backup(file, files=False)
+        pool.backup(nightly, files=False)
+        pool.backup(nightly)
+        pool.backup(nightly, files=False)
+
+        self.assertIn("Put 1 object", self.allot("restore", "--only-files", "nightly"))
+
     def test_output_is_a_gap_while_its_peer_is_away_and_not_once_that_has_dropped_it(self) -> None:
         pool = self.found(store=False)
         flaky = ["sh", "-c", "seq 30000; [ $ALLOT_ATTEMPT = 2 ]"]
@@ -367,6 +385,10 @@ class BackupFilesTest(unittest.TestCase):
         pool.backup(self.folder / "python.backup")
         for backup in "new", "python.backup":
             self.assertIn("is whole", self.allot("restore", "--check", backup))
+
+        # A pool that is restored elsewhere has never heard of that worker.
+        self.restore("new")
+        self.allot("backup", "of-the-restored")
 
     def test_output_outlasts_the_drain_of_its_worker_and_of_the_holder_of_its_copy(self) -> None:
         pool = self.found(store=False)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import dev.allot.api.ApiException;
 import dev.allot.api.LongOutput;
@@ -218,23 +219,13 @@ public final class StoredOutput implements OutputCopies.Writer {
 
   /** What the store has from the query's offset on, or null. */
   public @Nullable Output read(Task task, OutputQuery query) throws IOException {
-    return read(store::get, task, query);
-  }
-
-  /** The same for a backup, which reads a store that takes no writes too. */
-  public @Nullable Output readThrough(BackupStore backups, Task task, OutputQuery query)
-      throws IOException {
-    return read(backups::readable, task, query);
-  }
-
-  private @Nullable Output read(Getter getter, Task task, OutputQuery query) throws IOException {
     int attempt = requireNonNullElse(query.attempt(), task.attempts());
     if (attempt < 1 || attempt > task.attempts()) {
       return null;
     }
     String file = query.stream() == Output.Stream.STDOUT ? task.stdoutFile() : task.stderrFile();
     for (long lane : pool.lanesSentTo(task.lane())) {
-      for (Runner.Output piece : piecesOf(getter, lane, task, attempt, query.stream())) {
+      for (Runner.Output piece : piecesOf(store::get, lane, task, attempt, query.stream())) {
         int from = Math.clamp(query.offset() - piece.offset(), 0, piece.bytes().length);
         if (from < piece.bytes().length || piece.ended()) {
           byte[] rest = Arrays.copyOfRange(piece.bytes(), from, piece.bytes().length);
@@ -243,6 +234,30 @@ public final class StoredOutput implements OutputCopies.Writer {
       }
     }
     return null;
+  }
+
+  /**
+   * All of a stream, for a backup, which reads a store that takes no writes too. Empty if that has
+   * none. It throws before it reads an object of over {@code mostBytes}.
+   */
+  public List<Output> readWhole(
+      BackupStore backups, Task task, int attempt, Output.Stream stream, long mostBytes)
+      throws IOException {
+    Getter getter =
+        key -> {
+          if (mostBytes < Long.MAX_VALUE && backups.mayExceed(key, mostBytes)) {
+            throw new IOException(key + " is too long");
+          }
+          return backups.readable(key);
+        };
+    for (long lane : attempt > task.attempts() ? List.<Long>of() : pool.lanesSentTo(task.lane())) {
+      List<Runner.Output> pieces = piecesOf(getter, lane, task, attempt, stream);
+      if (!pieces.isEmpty()) {
+        return Lists.transform(
+            pieces, each -> new Output(attempt, each.offset(), each.bytes(), each.ended(), null));
+      }
+    }
+    return List.of();
   }
 
   private List<Runner.Output> piecesOf(

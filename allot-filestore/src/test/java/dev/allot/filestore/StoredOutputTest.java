@@ -221,14 +221,20 @@ class StoredOutputTest extends StoreCase {
     assertThatThrownBy(() -> store.put("more", new byte[1])).isInstanceOf(IOException.class);
     assertThat(store.trouble()).isNotNull();
 
-    Output piece =
-        output(STABLE)
-            .readThrough(
-                new BackupStore(store.unwatched(), pool),
-                task("1", "running", "'attempts': 2"),
-                OutputQuery.of(1, STDOUT, 0));
+    assertThat(readWhole(Long.MAX_VALUE).getFirst().bytes()).asString(UTF_8).isEqualTo(LONG);
+  }
 
-    assertThat(piece.bytes()).asString(UTF_8).isEqualTo(LONG);
+  @Test
+  void aCallForSmallObjectsLoadsNoLongOutputThatOnePointsTo() throws IOException {
+    peer(WORKER).keep(print("1", LONG, true));
+
+    assertThatThrownBy(() -> readWhole(1_000)).hasMessageContaining("too long");
+  }
+
+  private List<Output> readWhole(long mostBytes) throws IOException {
+    var backups = new BackupStore(store.unwatched(), pool);
+    return output(STABLE)
+        .readWhole(backups, task("1", "running", "'attempts': 2"), 1, STDOUT, mostBytes);
   }
 
   @Test

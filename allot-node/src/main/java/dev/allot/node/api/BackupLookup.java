@@ -110,14 +110,21 @@ final class BackupLookup {
     if (name.group(5) == null) {
       // A stored copy may only point to another object, or be of a run that a restore has undone.
       var stream = Output.Stream.valueOf(name.group(4).toUpperCase(Locale.ROOT));
+      int attempt = Integer.parseInt(name.group(3));
       List<Output> pieces =
-          read(key, task, Integer.parseInt(name.group(3)), stream, stored != null);
-      return pieces.isEmpty() ? null : StoredOutput.objectOf(pieces, false);
+          stored == null
+              ? List.of()
+              : requireNonNull(copies)
+                  .readWhole(requireNonNull(store), task, attempt, stream, mostBytes);
+      pieces = pieces.isEmpty() ? read(key, task, attempt, stream) : pieces;
+      return pieces.isEmpty() || pieces.getLast().end() > mostBytes
+          ? null
+          : StoredOutput.objectOf(pieces, false);
     }
     for (Output.Stream stream : Output.Stream.values()) {
       LongOutput whole = task.result() == null ? null : task.result().longOutput(stream);
       if (whole != null && name.group(5).equals(whole.digest())) {
-        byte[] kept = StoredOutput.objectOf(read(key, task, task.attempts(), stream, false), true);
+        byte[] kept = StoredOutput.objectOf(read(key, task, task.attempts(), stream), true);
         return BackupStore.fits(key, kept) ? kept : null;
       }
     }
@@ -148,23 +155,16 @@ final class BackupLookup {
         .toList();
   }
 
-  /** All that is kept of a stream, from the store or else from its peer. Empty if it is not had. */
-  private List<Output> read(
-      String key, Task task, int attempt, Output.Stream stream, boolean fromStore)
-      throws IOException {
-    var _ = fromStore ? null : before.get();
+  /** All that its peer keeps of a stream. Empty if it is not had. */
+  private List<Output> read(String key, Task task, int attempt, Output.Stream stream) {
+    var _ = before.get();
     List<Output> pieces = new ArrayList<>();
     while (pieces.isEmpty() || !pieces.getLast().ended()) {
       var query = OutputQuery.of(attempt, stream, pieces.isEmpty() ? 0 : pieces.getLast().end());
       Output piece;
       try {
         piece =
-            fromStore
-                ? requireNonNull(copies).readThrough(requireNonNull(store), task, query)
-                : request
-                    .pool()
-                    .<Output>call((api, reply) -> api.output(task.id(), query, reply))
-                    .join();
+            request.pool().<Output>call((api, reply) -> api.output(task.id(), query, reply)).join();
       } catch (CompletionException e) {
         if (codeOf(e) != ApiError.Code.NOT_FOUND) {
           return List.of();
@@ -175,10 +175,7 @@ final class BackupLookup {
         // A crash of its peer has cut it short.
         return pieces;
       }
-      if (piece == null && fromStore) {
-        return read(key, task, attempt, stream, false);
-      }
-      if (piece == null || (!fromStore && pieces.isEmpty() && isOnlyTail(task, piece))) {
+      if (piece == null || (pieces.isEmpty() && isOnlyTail(task, piece))) {
         deny(key, task, attempt);
         return List.of();
       }
