@@ -14,11 +14,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -28,9 +28,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.zip.Deflater;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Saves a running pool, and restores one. A call that fails is repeated at another peer. */
@@ -161,13 +158,12 @@ public final class PoolBackups {
       OutputStream out, @Nullable ObjectFolder folder, Path scratch, @Nullable Path earlier)
       throws IOException {
     BackupHead first = head();
-    var zip = new ZipOutputStream(new BufferedOutputStream(out, 1 << 16));
-    zip.setLevel(Deflater.BEST_SPEED);
-    try (var objects =
+    try (var zip = new ZipWriter(out, scratch);
+        var objects =
             new ObjectSaver(failover, folder != null ? folder : sinkOf(zip), scratch, earlier);
         BackupLease _ =
             withFiles && first.hasFileStore() != null ? new BackupLease(failover) : null) {
-      var saver = new ShardSaver(failover, first.pool(), zip, scratch, withFiles ? objects : null);
+      var saver = new ShardSaver(failover, first.pool(), zip, withFiles ? objects : null);
       List<BackupFile.Part> parts = saver.saveOthers(first.shards());
       // A backup is as old as its oldest part.
       BackupHead head =
@@ -177,23 +173,25 @@ public final class PoolBackups {
       if (withFiles) {
         objects.copyAll();
         place = folder != null ? BackupFile.Place.FOLDER : BackupFile.Place.INSIDE;
-        zip.putNextEntry(new ZipEntry(BackupFile.OBJECTS));
-        count = objects.list(new BufferedOutputStream(zip));
+        try (ZipWriter.Draft list = zip.draft()) {
+          count = objects.list(new BufferedOutputStream(list, 1 << 18));
+          list.addAs(BackupFile.OBJECTS);
+        }
       }
       if (folder != null) {
         folder.sync();
       }
       BackupFile.Gap gap = objects.gap(skipsLost);
-      zip.putNextEntry(new ZipEntry(BackupFile.MANIFEST));
-      zip.write(PeerReply.JSON.writeValueAsBytes(new BackupFile.Manifest(head, parts, place, gap)));
+      zip.add(
+          BackupFile.MANIFEST,
+          PeerReply.JSON.writeValueAsBytes(new BackupFile.Manifest(head, parts, place, gap)));
       zip.finish();
-      zip.flush();
       return new Saved(head, null, count, gap);
     }
   }
 
-  private static ObjectSaver.Sink sinkOf(ZipOutputStream zip) {
-    Set<String> written = new HashSet<>();
+  private static ObjectSaver.Sink sinkOf(ZipWriter zip) {
+    Set<String> written = ConcurrentHashMap.newKeySet();
     return new ObjectSaver.Sink() {
       @Override
       public byte @Nullable [] get(String digest) {
@@ -201,7 +199,7 @@ public final class PoolBackups {
       }
 
       @Override
-      public synchronized void put(String digest, byte[] bytes) throws IOException {
+      public void put(String digest, byte[] bytes) throws IOException {
         String name = ObjectFolder.nameOf(digest);
         if (written.add(name)) {
           if (written.size() > MOST_OBJECTS_INSIDE) {
@@ -209,8 +207,7 @@ public final class PoolBackups {
                 "the pool has over %d objects of files and output, which is too many for one file; save it to a folder, such as nightly/"
                     .formatted(MOST_OBJECTS_INSIDE));
           }
-          zip.putNextEntry(new ZipEntry(name));
-          zip.write(bytes);
+          zip.add(name, bytes);
         }
       }
     };

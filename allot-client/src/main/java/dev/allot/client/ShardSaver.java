@@ -1,25 +1,21 @@
 package dev.allot.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupChecksum;
 import dev.allot.api.BackupObject;
-import dev.allot.api.BackupPage;
+import dev.allot.api.DeflatedPart;
 import dev.allot.files.Parallel;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,26 +25,26 @@ import org.jspecify.annotations.Nullable;
 final class ShardSaver {
   private static final int TRIES_PER_SHARD = 10;
 
-  private record TextPage(
-      String rows, @Nullable String next, @Nullable List<BackupObject> objects) {}
+  /** It has one of the first two, in Base64. Jackson's own decoder is many times slower. */
+  private record Page(
+      @Nullable String rows,
+      @Nullable String deflated,
+      @Nullable String next,
+      @Nullable List<BackupObject> objects) {}
 
   private final Failover failover;
   private final String pool;
-  private final ZipOutputStream zip;
-  private final Path scratch;
+  private final ZipWriter zip;
   private final @Nullable ObjectSaver objects;
 
+  /** A peer of 0.9.0 does not, and serves backups until the pool has been rolled. */
+  private volatile boolean peersDeflate = true;
+
   /** With no {@code objects}, it does not ask for their names. */
-  ShardSaver(
-      Failover failover,
-      String pool,
-      ZipOutputStream zip,
-      Path scratch,
-      @Nullable ObjectSaver objects) {
+  ShardSaver(Failover failover, String pool, ZipWriter zip, @Nullable ObjectSaver objects) {
     this.failover = failover;
     this.pool = pool;
     this.zip = zip;
-    this.scratch = scratch;
     this.objects = objects;
   }
 
@@ -68,11 +64,12 @@ final class ShardSaver {
   BackupFile.Part save(int shard, BooleanSupplier fit) throws IOException {
     Call read = Call.get("/v1/backup/" + pool + "/shards/" + shard);
     for (int attempt = 1; attempt <= TRIES_PER_SHARD; attempt++) {
-      try (FileChannel copy = SyncedFiles.unnamedIn(scratch)) {
-        BackupPage first = fetch(read);
+      try (ZipWriter.Draft copy = zip.draft()) {
+        Page first = fetch(read);
         if (fit.getAsBoolean()) {
-          int pages = copyPages(first, read, Channels.newOutputStream(copy));
-          return new BackupFile.Part(keep("shard-" + shard, copy), pages);
+          int pages = copyPages(first, read, copy);
+          copy.addAs("shard-" + shard);
+          return new BackupFile.Part("shard-" + shard, pages);
         }
       } catch (ApiException e) {
         if (e.error().code() != ApiError.Code.CURSOR_EXPIRED || attempt == TRIES_PER_SHARD) {
@@ -85,17 +82,17 @@ final class ShardSaver {
         "the pool's configuration changes too fast to be saved; try again");
   }
 
-  private synchronized String keep(String entry, FileChannel copy) throws IOException {
-    zip.putNextEntry(new ZipEntry(entry));
-    Channels.newInputStream(copy.position(0)).transferTo(zip);
-    return entry;
-  }
-
-  private int copyPages(BackupPage first, Call read, OutputStream out) throws IOException {
-    BackupPage page = first;
+  private int copyPages(Page first, Call read, ZipWriter.Draft out) throws IOException {
+    Page page = first;
     for (int pages = 1; ; pages++) {
-      out.write(ByteBuffer.allocate(Integer.BYTES).putInt(page.rows().length).array());
-      out.write(page.rows());
+      byte[] deflated =
+          page.deflated() == null
+              ? DeflatedPart.of(Base64.getDecoder().decode(requireNonNull(page.rows())))
+              : Base64.getDecoder().decode(page.deflated());
+      byte[] rows = DeflatedPart.inflate(deflated);
+      requireSound(rows);
+      out.write(ByteBuffer.allocate(Integer.BYTES).putInt(rows.length).array());
+      out.append(rows, deflated);
       if (objects != null && page.objects() != null) {
         for (BackupObject object : page.objects()) {
           objects.add(object);
@@ -108,12 +105,17 @@ final class ShardSaver {
     }
   }
 
-  private BackupPage fetch(Call read) {
-    TextPage page = failover.send(read.with("files", objects != null)).as(TextPage.class);
-    // Jackson's own decoder took over half of a backup's CPU time.
-    byte[] rows = Base64.getDecoder().decode(page.rows());
-    requireSound(rows);
-    return new BackupPage(rows, page.next(), page.objects());
+  private Page fetch(Call read) {
+    Call plain = read.with("files", objects != null);
+    try {
+      return failover.send(plain.with("deflated", peersDeflate ? true : null)).as(Page.class);
+    } catch (ApiException e) {
+      if (!e.error().message().contains("unknown query parameter")) {
+        throw e;
+      }
+      peersDeflate = false;
+      return failover.send(plain).as(Page.class);
+    }
   }
 
   static void requireSound(byte[] part) {

@@ -50,8 +50,8 @@ final class BackupFileRoutes {
 
   private record Filled(String pool) {}
 
-  private interface Work {
-    ApiResponse answer() throws IOException;
+  private interface Work<T> {
+    T answer() throws IOException;
   }
 
   private final @Nullable PeerFiles files;
@@ -79,22 +79,19 @@ final class BackupFileRoutes {
         Route.get("/v1/backup/objects", Access.ADMIN, this::get).withQuery("key"));
   }
 
-  CompletableFuture<ApiResponse> withObjects(ApiRequest request, BackupPage page) {
+  CompletableFuture<BackupPage> withObjects(ApiRequest request, BackupPage page) {
     return latestView(request)
         .thenCompose(
             view ->
                 inTurn(
                     request,
                     () ->
-                        ApiResponse.json(
-                            HttpResponseStatus.OK.code(),
-                            pages.describe(
-                                page,
-                                request.query("after"),
-                                view.poolConfig().lanes(),
-                                storeOf(view),
-                                ids -> BackupLookup.tasksOf(request, ids)),
-                            Integer.MAX_VALUE)));
+                        pages.describe(
+                            page,
+                            request.query("after"),
+                            view.poolConfig().lanes(),
+                            storeOf(view),
+                            ids -> BackupLookup.tasksOf(request, ids))));
   }
 
   /** A caller that says nothing of files counts on the pool to keep them, as 0.8.0 did. */
@@ -281,15 +278,15 @@ final class BackupFileRoutes {
   }
 
   /** A call to the pool is what judges the token. */
-  private CompletableFuture<ApiResponse> asAdmin(ApiRequest request, Work work) {
+  private CompletableFuture<ApiResponse> asAdmin(ApiRequest request, Work<ApiResponse> work) {
     return request
         .pool()
         .<Boolean>call((_, reply) -> reply.ok(true))
         .thenCompose(_ -> inTurn(request, work));
   }
 
-  private CompletableFuture<ApiResponse> inTurn(ApiRequest request, Work work) {
-    var answer = new CompletableFuture<ApiResponse>();
+  private <T> CompletableFuture<T> inTurn(ApiRequest request, Work<T> work) {
+    var answer = new CompletableFuture<T>();
     threads.execute(
         () -> {
           try {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
+import dev.allot.api.BackupObject;
 import dev.allot.api.BackupPage;
-import dev.allot.api.Reply;
+import dev.allot.api.DeflatedPart;
 import dev.allot.env.Sealer;
-import dev.allot.gateway.PoolApi;
 import dev.allot.gateway.backup.SavedConfig;
 import dev.allot.node.http.Access;
 import dev.allot.node.http.ApiRequest;
@@ -15,13 +15,13 @@ import dev.allot.node.http.ApiResponse;
 import dev.allot.node.http.Route;
 import dev.allot.node.loop.Threads;
 import dev.allot.shard.backup.BackupCodec;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Saving a pool, and restoring it. */
@@ -34,6 +34,10 @@ final class BackupRoutes {
 
   private record Page(String rows) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Deflated(
+      byte[] deflated, @Nullable String next, @Nullable List<BackupObject> objects) {}
+
   private record Finish(@Nullable Boolean leavesStore) {}
 
   private record Named(String backup) {}
@@ -44,14 +48,14 @@ final class BackupRoutes {
 
   static List<Route> routes(BackupFileRoutes files, Sealer sealer) {
     // Not those of the files, which a store that hangs may hold.
-    Executor threads = Threads.onDemand("restore-pages", 4);
+    Executor threads = Threads.onDemand("backup-pages", 8);
     return List.of(
         Route.get(
             "/v1/backup",
             Access.ADMIN,
             in -> in.pool().<BackupHead>largeJson((api, reply) -> api.backups().head(reply))),
-        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, in -> page(in, files))
-            .withQuery("after", "files"),
+        Route.get("/v1/backup/{pool}/shards/{shard}", Access.ADMIN, in -> page(in, files, threads))
+            .withQuery("after", "files", "deflated"),
         Route.post("/v1/backup/saved", Access.ADMIN, BackupRoutes::saved),
         Route.post("/v1/restore", Access.OPERATOR, BackupRoutes::found).withQuery("taken_at_ms"),
         Route.post("/v1/refill", Access.ADMIN, BackupRoutes::refill).withQuery("taken_at_ms"),
@@ -60,19 +64,38 @@ final class BackupRoutes {
         Route.post("/v1/restore/{backup}/finish", Access.ADMIN, in -> finish(in, files)));
   }
 
-  private static CompletableFuture<ApiResponse> page(ApiRequest request, BackupFileRoutes files) {
+  private static CompletableFuture<ApiResponse> page(
+      ApiRequest request, BackupFileRoutes files, Executor threads) {
     String pool = request.path("pool");
     int shard = shardIn(request);
     String after = PageObjects.plain(request.query("after"));
-    BiConsumer<PoolApi, Reply<BackupPage>> read =
-        (api, reply) -> api.backups().page(pool, shard, after, reply);
-    if (request.query("files") == null) {
-      return BackupFileRoutes.requireNoStore(request)
-          .thenCompose(_ -> request.pool().largeJson(read));
-    }
-    return request.flag("files")
-        ? request.pool().call(read).thenCompose(page -> files.withObjects(request, page))
-        : request.pool().largeJson(read);
+    CompletableFuture<?> allowed =
+        request.query("files") == null
+            ? BackupFileRoutes.requireNoStore(request)
+            : CompletableFuture.completedFuture(null);
+    boolean withFiles = request.flag("files");
+    boolean deflated = request.flag("deflated");
+    return allowed
+        .thenCompose(
+            _ ->
+                request
+                    .pool()
+                    .<BackupPage>call(
+                        (api, reply) -> api.backups().page(pool, shard, after, reply)))
+        .thenCompose(
+            page ->
+                withFiles
+                    ? files.withObjects(request, page)
+                    : CompletableFuture.completedFuture(page))
+        .thenApplyAsync(
+            page ->
+                ApiResponse.json(
+                    HttpResponseStatus.OK.code(),
+                    deflated
+                        ? new Deflated(DeflatedPart.of(page.rows()), page.next(), page.objects())
+                        : page,
+                    Integer.MAX_VALUE),
+            threads);
   }
 
   private static CompletableFuture<ApiResponse> saved(ApiRequest request) {
