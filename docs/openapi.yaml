@@ -1094,6 +1094,7 @@ paths:
           in: query
           description: Whether to give the `objects` that the page names. A pool with a file store requires it.
           schema: {type: boolean}
+        - {name: deflated, in: query, description: Whether to give `deflated` in place of `rows`., schema: {type: boolean}}
       responses:
         "200":
           description: The page.
@@ -2134,9 +2135,9 @@ components:
         has_file_store: {type: boolean}
     BackupPage:
       type: object
-      required: [rows]
       properties:
         rows: {type: string, contentEncoding: base64}
+        deflated: {type: string, contentEncoding: base64, description: "The rows as raw DEFLATE blocks, which end on a byte, and of which none is final."}
         next: {type: string, description: Left out on the last page.}
         objects: {type: array, items: {$ref: "#/components/schemas/BackupObject"}}
     BackupObject:

@@ -17,7 +17,7 @@ Rows sort by lane, and then by when they are due. One line for all would let a l
 
 The program runs as the peer, which may be root, and is often `mail`. That takes a leading `-` for an option, a `|` or `/` for a pipe or a file, and a `~` in its input for a command. So a target has a narrow alphabet, and the program has no input.
 
-The view does not say which peers have a program. The home's owner refuses a request if it has none, and `sbatch` then warns and sends the job without. If a later owner has none, the rows wait for one that has.
+The view does not say which peers have a program. The home's owner refuses a request if it has none, and `sbatch` then warns and sends the job without. If a later owner has none, it [asks the others](bugs/notices-waited-for-one-peer.md).
 
 ## Edge cases of notices
 

@@ -23,7 +23,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Q51 | [A team that was alone keeps an idle pool.](../surges.md#what-no-scheduler-can-do) | `WaitingCommandsStoriesTest` |
 | Q25 | [Pids repeat.](../limits-that-were-bugs.md) | `HostChangesTest` |
 | Q64 | [A harmless counter is refused.](../refusing-filled-caches.md) | `test_changed_modules.py` |
-| Q27, in part | A stolen worker can name any host, and only 512 that are gone can be revoked. A mend needs a new option, or a list with no bound. | `JoinTokenStoriesTest` |
+| Q27, in part | [A stolen worker can name any host.](forgotten-worker-could-not-be-revoked.md) | `JoinTokenStoriesTest` |
 | Q74, in part | Only a task's first machine can be seen. | `test_machines.py` |
 | | An ended task that awaits the store counts toward its cap. | `FileStoriesTest` |
 | | [A notify program that ends by `kill 0` is run again.](a-health-check-outlived-its-peer.md) | `NotifyProgramTest` |
@@ -49,8 +49,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N32, in part | [Only variables that look like secrets are encrypted.](secrets-were-stored-in-clear.md) | `SecretsTest` |
 | N40 | [A peer that is cut off takes old tokens for reads,](revocation-confirmed-beside-a-silent-peer.md) and [refused calls leave no entry](calls-left-no-audit-entry.md). | `OversightStoriesTest` |
 | | [A forced shard's lost span has no start.](../waiting-for-resume.md) | `ResumeStoriesTest` |
-| N48, in part | [A roll misses a build whose commands start and then fail.](roll-went-on-past-a-bad-build.md) | `BadBuildStoriesTest` |
-| | [Notices wait for an owner that has the program.](../notices.md) | `JobNoticeStoriesTest` |
+| N48, in part | [A roll misses a build that dies after a minute.](roll-went-on-past-a-bad-build.md) | `BadBuildStoriesTest` |
 | | [A task shuns a mended peer.](a-task-shunned-a-sound-peer.md) | `FailingPeerStoriesTest` |
 | | [A second failure leaves history on two running disks.](../absent-peers.md) | `AbsentPeerTest` |
 | | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
@@ -81,7 +80,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 | | A stolen worker can load the stable peers, and draw its lane's tasks. | No option states a bound that a test could hold it to. |
 | | What waits for an upgrade's finish, and the limits of jobs that 0.6.0 stored | The first ends with the finish, and the second needs that release's own programs. |
-| | A slot idles after a command, a keyless job stays `incomplete`, a folder of backups only grows, and the page's filter searches a part. | They are on purpose. `MachineEndTest` requires the first. |
+| | A slot idles after a command, a keyless job stays `incomplete`, and a folder of backups only grows. | They are on purpose. `MachineEndTest` requires the first. |
 | | Plain `snakemake --cluster` waits for a lost job, and Snakemake hears late of an array. | The wait is Snakemake's own. |
 | | Ranks under Landlock alone, `noexec` on every folder, and a container's unknown entry point | Each needs a host that is set up so. |
 | | SIGTERM while the JVM starts | None of our code runs yet. |

@@ -3,6 +3,7 @@ package dev.allot.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.allot.api.DeflatedPart;
+import dev.allot.api.Since;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -22,6 +23,7 @@ import java.util.zip.ZipEntry;
  * Writes a ZIP64 archive of entries that were deflated beforehand, by any thread or by a peer. The
  * JDK's writer deflates them itself, one at a time.
  */
+@Since(8)
 final class ZipWriter implements Closeable {
   private static final short VERSION = 45;
 
