@@ -1100,7 +1100,7 @@ paths:
           description: The page.
           content:
             application/json:
-              schema: {$ref: "#/components/schemas/BackupPage"}
+              schema: {oneOf: [{$ref: "#/components/schemas/BackupPage"}, {$ref: "#/components/schemas/DeflatedPage"}]}
         default: {$ref: "#/components/responses/Failure"}
   /v1/backup/leases/{lease}:
     put:
@@ -2135,10 +2135,17 @@ components:
         has_file_store: {type: boolean}
     BackupPage:
       type: object
+      required: [rows]
       properties:
         rows: {type: string, contentEncoding: base64}
-        deflated: {type: string, contentEncoding: base64, description: "The rows as raw DEFLATE blocks, which end on a byte, and of which none is final."}
         next: {type: string, description: Left out on the last page.}
+        objects: {type: array, items: {$ref: "#/components/schemas/BackupObject"}}
+    DeflatedPage:
+      type: object
+      required: [deflated]
+      properties:
+        deflated: {type: string, contentEncoding: base64, description: "The rows as raw DEFLATE blocks, which end on a byte, and of which none is final."}
+        next: {type: string}
         objects: {type: array, items: {$ref: "#/components/schemas/BackupObject"}}
     BackupObject:
       type: object

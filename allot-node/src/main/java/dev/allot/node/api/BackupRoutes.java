@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.allot.api.ApiException;
 import dev.allot.api.BackupHead;
-import dev.allot.api.BackupObject;
 import dev.allot.api.BackupPage;
-import dev.allot.api.DeflatedPart;
+import dev.allot.api.DeflatedPage;
 import dev.allot.env.Sealer;
 import dev.allot.gateway.backup.SavedConfig;
 import dev.allot.node.http.Access;
@@ -33,10 +32,6 @@ final class BackupRoutes {
   private record Refill(String state, List<Integer> shards) {}
 
   private record Page(String rows) {}
-
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Deflated(
-      byte[] deflated, @Nullable String next, @Nullable List<BackupObject> objects) {}
 
   private record Finish(@Nullable Boolean leavesStore) {}
 
@@ -91,9 +86,7 @@ final class BackupRoutes {
             page ->
                 ApiResponse.json(
                     HttpResponseStatus.OK.code(),
-                    deflated
-                        ? new Deflated(DeflatedPart.of(page.rows()), page.next(), page.objects())
-                        : page,
+                    deflated ? DeflatedPage.of(page) : page,
                     Integer.MAX_VALUE),
             threads);
   }
