@@ -77,11 +77,11 @@ def _shorten_constants(tree: ast.AST) -> None:
 
 
 def _shorten_members(kind: ast.ClassDef) -> None:
-    """A class uses its private members only through `self`, and overrides none."""
+    """Only the class itself uses its private members."""
     methods = [each for each in kind.body if isinstance(each, ast.FunctionDef)]
-    attributes = (each for each in ast.walk(kind) if isinstance(each, ast.Attribute))
-    uses = [each for each in attributes if getattr(each.value, "id", None) == "self"]
-    own = dict.fromkeys(each.attr for each in uses if re.match("_[a-z]", each.attr))
+    uses = [each for each in ast.walk(kind) if isinstance(each, ast.Attribute)]
+    names = (each.attr for each in uses if getattr(each.value, "id", None) == "self")
+    own = dict.fromkeys(name for name in names if re.match("_[a-z]", name))
     letters = dict(zip(own, ascii_letters, strict=False))
     for method in methods:
         method.name = letters.get(method.name, method.name)

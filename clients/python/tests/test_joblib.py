@@ -4,11 +4,13 @@ import decimal
 import importlib
 import importlib.util
 import inspect
+import os
 import random
 import time
 import unittest
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from unittest import mock
 
 from allot import Executor, TaskRequest
@@ -58,9 +60,12 @@ class JoblibTest(PoolTestCase):
         self.assertEqual(list(other), [1])
 
     def test_its_job_ends_with_each_run(self) -> None:
+        def has_succeeded(job: int) -> bool:
+            return any(j.id == job and j.state == "succeeded" for j in self.client.jobs("batch"))
+
         for _ in range(2):
-            self.parallel(n_jobs=2)([self.delayed(abs)(1)])
-            wait_until(lambda: not any(job.open_parts for job in self.client.jobs("batch")))
+            [job] = self.parallel(n_jobs=2)([self.delayed(os.getenv)("ALLOT_JOB_ID")])
+            wait_until(partial(has_succeeded, int(job)))
 
     def test_every_argument_reaches_the_executor_or_is_refused(self) -> None:
         import joblib
