@@ -10,4 +10,4 @@
 
 **Idea.** Keep the lanes in order between rounds, and read only those that changed.
 
-**Test.** `WaitingLanesStoriesTest.aStartCostsNoMoreBesideManyWaitingLanesThanBesideFew`, which allows twice the cost.
+**Test.** `WaitingLanesStoriesTest.aStartCostsNoMoreBesideManyWaitingLanesThanBesideFew`, which allows twice the garbage, and finds 5.8 times.

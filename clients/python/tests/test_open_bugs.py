@@ -78,8 +78,8 @@ class OpenBugs(PoolTestCase):
 
     @expectedFailure  # N25: only the main process's exit code counts.
     def test_a_leftover_that_fails_fails_its_task(self) -> None:
-        script = "(sleep 0.2; exit 3) &"
-        self.assert_no_success("submit", "--lane=a", "--wait", "--", "sh", "-c", script)
+        [sent] = self.client.submit([TaskRequest("a", ["sh", "-c", "(sleep 0.2; exit 3) &"])])
+        self.assertEqual(self.client.wait(str(sent.id)).state, "failed")
 
     def test_a_limited_jobs_lines_are_sent_in_order_whatever_their_limits(self) -> None:
         lines = [{"command": ["true", str(n), "x" * 30_000], "time_limit_ms": 9} for n in range(40)]

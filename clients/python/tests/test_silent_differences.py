@@ -1,9 +1,10 @@
 """A call gives the value that it would give in its program, or is refused."""
 
+import os
 import tempfile
 import textwrap
 from pathlib import Path
-from unittest import expectedFailure
+from unittest import expectedFailure, skipIf
 
 from tests import test_like_a_local_pool as alike
 
@@ -32,6 +33,7 @@ class SilentDifferencesTest(alike.ScriptTestCase):
         script = "import csv; csv.field_size_limit(5); here = lambda: csv.field_size_limit()"
         self.assert_alike_or_refused(script)
 
+    @skipIf("PYTHONHASHSEED" in os.environ, "the peer then has the same order")
     @expectedFailure  # A library's own tables may differ to no effect, so none is compared.
     def test_a_table_in_a_librarys_object_keeps_the_order_of_its_set(self) -> None:
         script = """

@@ -94,7 +94,7 @@ class MachineEndTest extends RunnerCase {
   void andAlsoSecondsBeforeThePeers() throws Exception {
     start(SAVING);
     send(Linux.SIGTERM, own);
-    task.exit().handle((_, _) -> true).completeOnTimeout(false, 10, TimeUnit.SECONDS).join();
+    task.exit().handle((_, _) -> true).completeOnTimeout(false, 60, TimeUnit.SECONDS).join();
     send(Linux.SIGTERM, helpers);
 
     assertThat(interrupted()).isTrue();

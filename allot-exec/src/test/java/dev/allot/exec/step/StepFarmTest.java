@@ -53,7 +53,7 @@ class StepFarmTest extends RunnerCase {
   @Test
   @Tag("sweep")
   void aStepCanStartAnotherThoughOverAThousandWait() throws IOException {
-    assertANestedStepPassesAFarm();
+    assertANestedStepPassesAFarm(1_200);
   }
 
   @Test
@@ -72,7 +72,8 @@ class StepFarmTest extends RunnerCase {
         calls++;
       }
     } catch (InterruptedException _) {
-      assertANestedStepPassesAFarm();
+      // More than the farm of the last test had, which may still be giving its room back.
+      assertANestedStepPassesAFarm(1_400);
     } finally {
       for (; calls > 0; calls--) {
         other.giveBack();
@@ -80,19 +81,20 @@ class StepFarmTest extends RunnerCase {
     }
   }
 
-  private void assertANestedStepPassesAFarm() throws IOException {
+  private void assertANestedStepPassesAFarm(int steps) throws IOException {
     Runner.Exit exit =
         run(
             """
             srun -n1 sh -c ': >begun; until [ -e go ]; do sleep 0.1; done; srun -n1 touch done' &
             until [ -e begun ]; do sleep 0.01; done
-            for n in $(seq 1200); do srun -n2 true & done 2>/dev/null
-            stats=$(printf '/proc/%s/stat ' $(jobs -p))
+            for n in $(seq %d); do srun -n2 true & done 2>/dev/null
+            stats=$(printf '/proc/%%s/stat ' $(jobs -p))
             while grep -qE '[(]bash[)]|[)] [RD] ' $stats; do sleep 0.1; done
             sleep 2; : >go
             for n in $(seq 50); do [ -e done ] || sleep 0.1; done
             ls done; kill -9 $(jobs -p) 2>/dev/null; exit 0
-            """);
+            """
+                .formatted(steps));
 
     TestRunner.assertEnded(exit, 0, "done\n");
   }
