@@ -25,6 +25,9 @@ public final class LaneTurns {
   /** A lane may skip the line so often in a second, which is a few percent of the loop's time. */
   static final int STEPS_AT_ONCE = 200;
 
+  /** A longer one counts as several, as a small request may rewrite a large job's rows. */
+  private static final int USUAL_STEP_MICROS = 100;
+
   /** A lane has one turn at all the shards of a peer. */
   private record Owner(int lane) {}
 
@@ -70,7 +73,9 @@ public final class LaneTurns {
     }
     boolean may = batch.hasRoom() && skipped.add(lane, 1) < STEPS_AT_ONCE;
     if (may) {
+      long fromMicros = loop.nowMicros();
       meter(lane, what, () -> batch.guarded(work));
+      skipped.add(lane, (int) ((loop.nowMicros() - fromMicros) / USUAL_STEP_MICROS));
     }
     return may;
   }

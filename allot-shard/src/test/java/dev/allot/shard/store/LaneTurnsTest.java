@@ -50,6 +50,15 @@ class LaneTurnsTest {
   }
 
   @Test
+  void longStepsSkipTheLineForOnlyAFewMilliseconds() {
+    for (int i = 0; i < LaneTurns.STEPS_AT_ONCE; i++) {
+      turns.tryNow(a, "requests", () -> loop.stallMs(3));
+    }
+
+    assertThat(loop.nowMs()).isBetween(3L, 25L);
+  }
+
+  @Test
   void aLaneWhoseStepsAreLongIsNamedForAMinute() {
     for (int i = 0; i < 5; i++) {
       turns.meter(
