@@ -226,7 +226,7 @@ final class JobServer {
       jobs.auditRows.add(cancel.stamp(), AuditAction.JOB_CANCEL, name.lane(), name.job(), "");
     }
     jobs.home.registry.cancel(name);
-    shard.tasks().cancelJob(name.lane(), name.job(), answer);
+    shard.tasks().cancelJob(name.lane(), name.job(), cancel.pagingMs(), answer);
   }
 
   static Response setControl(ShardJobs jobs, View view, Request.SetControl set) {

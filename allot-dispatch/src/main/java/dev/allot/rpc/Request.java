@@ -87,6 +87,8 @@ public sealed interface Request {
    * @param versions by id, the jobs of the name that it may cancel, with their latest controls
    * @param onlyWaiting true if it spares the tasks that have started
    * @param tasks with that, the only ones that it may cancel
+   * @param pagingMs how long the shard need go through parked queues. Null unless the caller goes
+   *     on to close the job's control, which cancels the rest.
    */
   record CancelJob(
       int lane,
@@ -95,7 +97,8 @@ public sealed interface Request {
       @Since(6) @Nullable Map<Long, Long> versions,
       @Since(6) @Nullable ChangeScope scope,
       @Since(8) @Nullable Boolean onlyWaiting,
-      @Since(8) @Nullable List<TaskRef> tasks)
+      @Since(8) @Nullable List<TaskRef> tasks,
+      @Since(8) @Nullable Integer pagingMs)
       implements Request {}
 
   /** Answered with {@link Response.JobPermits}. */

@@ -178,7 +178,7 @@ public final class Shard {
             batch,
             rows,
             parking,
-            (lane, job) -> tasks.cancelJob(lane, job, () -> {}),
+            (lane, job) -> tasks.cancelJob(lane, job, null, () -> {}),
             results);
     metrics = new ShardMetrics(state, () -> writable() && log.room() == Room.AMPLE, loop);
 

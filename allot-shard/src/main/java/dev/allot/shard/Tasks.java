@@ -345,14 +345,19 @@ public final class Tasks {
   }
 
   /** Runs {@code then} as {@link Cancellations#cancelJob} does, also for the parked queues. */
-  public void cancelJob(int lane, String job, Runnable then) {
+  public void cancelJob(int lane, String job, @Nullable Integer pagingMs, Runnable then) {
+    cancelPages(lane, job, pagingMs == null ? Long.MAX_VALUE : loop.nowMs() + pagingMs, then);
+  }
+
+  private void cancelPages(int lane, String job, long untilMs, Runnable then) {
     // A sweep would give a retired lane a part here again.
     LanePart lanePart = state.laneParts.get(lane);
     if (lanePart == null) {
       then.run();
     } else {
-      boolean mayHaveMore = parking.loadSome(lanePart, job);
-      cancellations.cancelJob(lane, job, mayHaveMore ? () -> cancelJob(lane, job, then) : then);
+      boolean goesOn = parking.loadSome(lanePart, job) && loop.nowMs() < untilMs;
+      cancellations.cancelJob(
+          lane, job, goesOn ? () -> cancelPages(lane, job, untilMs, then) : then);
     }
   }
 

@@ -54,6 +54,7 @@ public final class JobChanger {
   private static final long PROMPT_MS = 250;
 
   private static final int MOST_TRIES = 10;
+  private static final int CANCEL_PAGING_MS = 2_000;
   private static final long CANCEL_HOLD_MS = 20_000;
   private static final long RECOUNT_PATIENCE_MS = 3_000;
   private static final long LOOK_AGAIN_MS = 20;
@@ -137,7 +138,7 @@ public final class JobChanger {
     boolean stale;
 
     private final @Nullable JobRevision seen;
-    private int tries;
+    int tries;
 
     // Until when the present try is prompt, by this peer's clock and by the pool's date.
     private long promptUntilMs;
@@ -158,7 +159,7 @@ public final class JobChanger {
     abstract void act(List<JobRecord> line, Runnable then);
 
     /** Another change has got in first. That keeps late copies out just as well. */
-    void controlOvertaken() {}
+    void controlOvertaken(JobControl meant, @Nullable JobControl found) {}
 
     /** What is left to do of the change. */
     JobChange changeOf(JobRecord job) {
@@ -277,7 +278,7 @@ public final class JobChanger {
           Response.Controlled.class,
           answer -> {
             if (!next.equals(answer.control())) {
-              controlOvertaken();
+              controlOvertaken(next, answer.control());
             }
             if (overtaken || answer.control() == null) {
               done.run();
@@ -297,7 +298,7 @@ public final class JobChanger {
           answer -> {
             if (answer.control() != null && !control.equals(answer.control())) {
               noteVersion(job.id(), answer.control().version());
-              controlOvertaken();
+              controlOvertaken(control, answer.control());
             }
           };
       new Gather<>(rpc, Response.Controlled.class, onAnswer)
@@ -401,7 +402,7 @@ public final class JobChanger {
     }
 
     @Override
-    void controlOvertaken() {
+    void controlOvertaken(JobControl meant, @Nullable JobControl found) {
       overtaken = true;
     }
   }
@@ -455,12 +456,9 @@ public final class JobChanger {
                 "revision: needed, as the job was cancelled and then rerun, and this may be a late copy of that cancel; read it from GET /v1/jobs/revision, or cancel the rerun by its own name"));
       } else if (line.isEmpty()) {
         // A job whose record was lost may still have tasks.
-        forEach(List.of(name), (job, stamp, done) -> cancel(job, _ -> null, stamp, done), then);
+        forEach(List.of(name), (job, stamp, done) -> cancel(job, null, stamp, done), then);
       } else {
-        forEach(
-            line,
-            (job, stamp, done) -> cancel(job.ref, shard -> scopeOn(shard, job), stamp, done),
-            then);
+        forEach(line, (job, stamp, done) -> cancel(job.ref, job, stamp, done), then);
       }
     }
 
@@ -474,8 +472,16 @@ public final class JobChanger {
       return super.nextControl(job).asCancel(loop.wallMs(), forGood);
     }
 
-    private void cancel(
-        JobRef job, IntFunction<@Nullable ChangeScope> scopes, AuditStamp stamp, Runnable done) {
+    /** The shards may have left parked queues to that mark. */
+    @Override
+    void controlOvertaken(JobControl meant, @Nullable JobControl found) {
+      overtaken |=
+          jobs.level() >= 8 && meant.closed() != null && found != null && found.closed() == null;
+    }
+
+    private void cancel(JobRef job, @Nullable JobRecord record, AuditStamp stamp, Runnable done) {
+      boolean forGood = jobs.level() >= 8 && record != null && record.origin() == null;
+      int pagingMs = tries == 1 ? CANCEL_PAGING_MS : 0;
       Map<Long, Long> allowed = new TreeMap<>(versions);
       IntFunction<Request> request =
           shard ->
@@ -484,11 +490,12 @@ public final class JobChanger {
                   job.job(),
                   stamp,
                   allowed,
-                  scopes.apply(shard),
+                  record == null ? null : scopeOn(shard, record),
                   onlyWaiting ? true : null,
                   only == null
                       ? null
-                      : only.stream().filter(id -> id.shard() == shard).map(TaskId::ref).toList());
+                      : only.stream().filter(id -> id.shard() == shard).map(TaskId::ref).toList(),
+                  forGood && !onlyWaiting ? Integer.valueOf(pagingMs) : null);
       Consumer<Response> onAnswer =
           answer -> {
             if (answer instanceof Response.Overtaken later) {

@@ -27,6 +27,7 @@ import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.StepMeter;
+import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -365,6 +366,38 @@ class StepSizeStoriesTest {
     stage.submit(tasks);
     stage.submit(List.of(task("j", 0).build()));
     assertThat(job(stage).missing()).isZero();
+  }
+
+  @ParameterizedTest
+  @Tag("sweep")
+  @ValueSource(booleans = {false, true})
+  void aJobOfVeryManyQueuesIsCancelledPromptlyThoughItsShardThenMoves(boolean changedMeanwhile) {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(5, 16));
+    long laterMs = World.START_WALL_MICROS / 1_000 + stage.world.nowMs() + 40_000;
+    Lists.partition(tasks(20_000, i -> task("j", i).priority(i).beginAtMs(laterMs)), 4_000)
+        .forEach(stage::submit);
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(20));
+    stage.world.runForMs(3_000);
+    if (changedMeanwhile) {
+      JobChange change = new JobChange("a", "j", null, 7);
+      stage.world.afterMs(
+          500,
+          () ->
+              stage
+                  .pool
+                  .host(1)
+                  .<List<Job>>call(
+                      (api, reply) -> api.changeJob(change, null, reply),
+                      Reply.of(_ -> {}, _ -> {})));
+    }
+
+    cancelWithin5s(stage);
+    assertThat(job(stage).waiting()).isPositive();
+    moveHome(stage);
+    stage.world.runForMs(60_000);
+
+    assertThat(job(stage).cancelled()).isEqualTo(20_000);
+    assertThat(stage.runs(_ -> true)).isEmpty();
   }
 
   private static Map<String, String> largeEnv(int task) {
