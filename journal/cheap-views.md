@@ -57,7 +57,7 @@ A missed fence strands tasks. So each shard tells the simulator which claims it 
 
 ## What still grows
 
-- **A shard opens in one step.** With 5,600 claims that took 25 to 46 ms in the simulator. On seven real peers, the owner of 6,000 claims was killed three times, and no heir was passed over. Reading the journal in steps would take off only about a third, so it was not built.
+- **A shard opened in one step,** which took 25 to 46 ms for 5,600 claims in the simulator. [That has since been mended.](bugs/a-shard-opened-in-one-step.md)
 - **A decree is one step,** however many members it changes. With 10,000 workers, a restart of all or their vanishing cost a stable peer up to 140 ms, and drafting the restart over 200 ms. Those runs were before 11cc7d8cb.
 - **Each tick looks at every run of a busy lane.** That is the largest part of the simulator's long turns, but 1.4% of a real protocol thread with 10,000 workers.
 - **Every worker is briefed** when a stable peer is passed over, as its owners and its home may have changed, and at each change of the configuration.

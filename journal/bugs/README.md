@@ -55,7 +55,6 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
 | | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
 | | `scancel JOB.STEP` is refused. | `test_steps.py` |
-| | [A shard opens in one step.](../cheap-views.md#what-still-grows) | `FleetViewStoriesTest` |
 
 ## Open, with no test
 
