@@ -7,14 +7,14 @@ import dev.allot.task.Bid;
  * back. Every mix looks brief at first, so it grows by steps, and stops once one task lasts.
  */
 final class Turnover {
-  private static final int SLOTS_FOR_AN_END = 2;
+  private static final double SLOTS_FOR_AN_END = 2;
 
   private boolean held;
   private long heldSinceMs;
   private long firstEndAfterMs;
   private long countedFrom;
 
-  long earnedSlots(LaneTally tally, boolean heldNow, long nowMs) {
+  double earnedSlots(LaneTally tally, boolean heldNow, long nowMs) {
     if (!held || !heldNow) {
       held = heldNow;
       heldSinceMs = nowMs;
