@@ -42,6 +42,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
@@ -312,12 +313,21 @@ class JoinTokenTest extends JoinedPool {
                       channel, levelOfMember, () -> List.of("ticket"), (_, _, _) -> null));
       ofMember.listen();
       Channel onward = ofRelay.streams().dialMember(member).join();
+      var spliced = new CompletableFuture<Boolean>();
       ofRelay
           .streams()
-          .serveMembersWith(channel -> Splice.join(channel, onward, Duration.ofMinutes(1)));
+          .serveMembersWith(
+              channel -> {
+                Splice.join(channel, onward, Duration.ofMinutes(1));
+                channel.eventLoop().execute(() -> spliced.complete(true));
+              });
       ofRelay.listen();
 
       Channel channel = ofFirst.streams().dialMember(relayed ? relay : member).join();
+      if (relayed) {
+        // The relay would drop a proof that came with the end of the handshake.
+        spliced.join();
+      }
 
       assertThat(
               MemberDoor.knock(channel, levelOfFirst, "ticket")
