@@ -230,8 +230,7 @@ public record Task(
 
   /** It tells apart two runs that a restore gave one number. Null unless the attempt is listed. */
   public @Nullable Long startOf(int attempt) {
-    return Stream.ofNullable(earlierAttempts)
-        .flatMap(List::stream)
+    return (earlierAttempts == null ? Stream.<Attempt>empty() : earlierAttempts.stream())
         .filter(earlier -> earlier.attempt() == attempt)
         .map(Attempt::startedAtMs)
         .findFirst()
