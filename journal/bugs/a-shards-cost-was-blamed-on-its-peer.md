@@ -10,6 +10,6 @@ Id: Q39 of 0.9.0, in part. A run on 4,000 real workers showed it.
 
 **What failed.** Such a lane first also rested for ten times as long as its step. That dropped the read with which a cancel begins, and large requests could renew the rest for good. Commit 9e22a6a1f has it, and 5f3e660f3 removes it.
 
-**Still open.** A peer that has lost all its shards sends no report, so only its log names the cause. Views are not spaced out, and each still visits a shard's claims.
+**A peer with no shard left** at first sent no report, so only its log named the cause, in just the case that the fix was for. It now tells the owners for as long as it remembers the cost.
 
-**Tests.** `ReliefStoriesTest.norDoSilencesThatItsOwnWorkExplainsCostItThem`, which failed before, and `LaneTurnsTest`.
+**Tests.** `ReliefStoriesTest.norDoSilencesThatItsOwnWorkExplainsCostItThem`, which failed before, `LaneTurnsTest`, and `StepSizeStoriesTest.theStatusNamesTheShardThatCostItsHeirAllItsShards`.

@@ -254,11 +254,23 @@ public final class Dispatcher {
     if (shards.isEmpty() && !router.owners().contains(context.self())) {
       ticking = false;
       loadTable.stopListening();
+      tellOfCosts();
       return;
     }
     ticks++;
     loadTable.forgetStale();
     goOn(new Tick(context.loop().nowMs(), new ArrayDeque<>(shards.keySet()), new ArrayList<>()));
+  }
+
+  /** A peer that has lost its shards for their cost must say so, or its machine would be blamed. */
+  private void tellOfCosts() {
+    if (!ticking && !costs.troubles().isEmpty()) {
+      var report =
+          new DispatchMessage.LoadReport(
+              ++ticks, List.of(), List.of(), ownTroubles(), List.of(), null, null);
+      router.owners().forEach(owner -> router.send(owner, report));
+      context.loop().afterMs(Rest.TICK_MS, this::tellOfCosts);
+    }
   }
 
   /**

@@ -214,6 +214,13 @@ public final class Machine {
     }
   }
 
+  /** The same within a step, which sees the time pass. */
+  public void prolongStepMicros(long micros) {
+    if (endpoint != null) {
+      endpoint.loop().prolongStep(micros);
+    }
+  }
+
   /** How long its present process, if any, has been kept busy. */
   public long cpuMicros() {
     return endpoint == null ? 0 : endpoint.loop().cpuMicros();

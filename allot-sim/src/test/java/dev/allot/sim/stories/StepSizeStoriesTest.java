@@ -12,6 +12,7 @@ import dev.allot.api.Job;
 import dev.allot.api.JobChange;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
+import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskPage;
@@ -19,9 +20,12 @@ import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Address;
 import dev.allot.env.Envelope;
+import dev.allot.env.PeerId;
+import dev.allot.gateway.PoolApi;
 import dev.allot.lane.LaneTree;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
+import dev.allot.shard.ShardFacts;
 import dev.allot.shard.model.JobRef;
 import dev.allot.sim.pool.SimulatedHost;
 import dev.allot.testkit.Machine;
@@ -398,6 +402,42 @@ class StepSizeStoriesTest {
 
     assertThat(job(stage).cancelled()).isEqualTo(20_000);
     assertThat(stage.runs(_ -> true)).isEmpty();
+  }
+
+  @Test
+  void theStatusNamesTheShardThatCostItsHeirAllItsShards() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(5, 0), peers(2, 4).asWorkerOnly());
+    stage.submit(tasks(8, i -> task("j", i).sleepMs(600_000L)));
+    List<SimulatedHost> heirs = new ArrayList<>(stage.pool.stableHosts());
+    SimulatedHost owner = stage.replicas(0).getFirst();
+    heirs.remove(owner);
+    List<Machine> heldUp = new ArrayList<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void fact(Machine machine, PeerId peer, Record fact) {
+            if (fact instanceof ShardFacts.Fencing
+                && !machine.equals(owner.machine())
+                && heldUp.isEmpty()) {
+              heldUp.add(machine);
+              machine.prolongStepMicros(1_500_000);
+            }
+          }
+        });
+
+    owner.machine().crash();
+    stage.world.runForMs(3_000);
+
+    SimulatedHost heir =
+        heirs.stream().filter(host -> heldUp.contains(host.machine())).findFirst().orElseThrow();
+    assertThat(stage.replicas(0).getFirst()).isNotEqualTo(heir);
+    heirs.remove(heir);
+    assertThat(stage.<PoolStatus>call(heirs.getFirst(), PoolApi::status).troubles())
+        .filteredOn(trouble -> trouble.peer().equals(heir.peer().id().toString()))
+        .map(PoolStatus.Trouble::what)
+        .singleElement()
+        .asString()
+        .startsWith("is held up by its work on shard 0");
   }
 
   private static Map<String, String> largeEnv(int task) {
