@@ -37,6 +37,9 @@ public final class JobPermitIssuer {
   /** A new owner of a shard does not know of permits that the last one had yet to give back. */
   private static final long REMIND_AFTER_MS = 5_000;
 
+  /** One request may bring lower items to thousands of jobs, and each look costs them all. */
+  private static final long RECALL_AFTER_MS = 20;
+
   private final ShardState state;
   private final ShardBatch batch;
   private final Loop loop;
@@ -53,6 +56,8 @@ public final class JobPermitIssuer {
 
   /** By shard, the jobs whose unused permits it must give back. Never stored. */
   private final SetMultimap<Integer, JobRef> recalled = HashMultimap.create();
+
+  private final Set<JobRef> fallen = new HashSet<>();
 
   public final StoredItems stored;
   private final JobOrder order;
@@ -134,13 +139,20 @@ public final class JobPermitIssuer {
   /** Lower items come first, on whatever shard, unless higher ones have started. */
   public void orderAgain(JobRef job) {
     stored.forget(job);
-    for (JobPermitReport report : List.copyOf(reports.values())) {
-      if (inOrder(report).stream().anyMatch(part -> part.keeps() > 0 && part.job().equals(job))) {
-        recalled.put(report.shard(), job);
-        remind.accept(report.shard());
-      }
+    if (fallen.add(job) && fallen.size() == 1) {
+      loop.afterMs(RECALL_AFTER_MS, () -> batch.guarded(this::recallFromFallen));
     }
-    lookAgainSoon();
+  }
+
+  private void recallFromFallen() {
+    for (JobPermitReport report : reports.values()) {
+      inOrder(report).stream()
+          .filter(part -> part.keeps() > 0 && fallen.contains(part.job()))
+          .forEach(part -> recalled.put(report.shard(), part.job()));
+    }
+    fallen.clear();
+    List.copyOf(recalled.keySet()).forEach(remind::accept);
+    remindNextInOrder();
   }
 
   /** Many jobs may hear of their items in one turn, and each look costs them all. */

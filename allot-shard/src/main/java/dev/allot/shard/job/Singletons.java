@@ -83,11 +83,11 @@ public final class Singletons {
     }
   }
 
-  private static Letter.JoinLine requestOf(TaskQueue queue) {
+  private Letter.JoinLine requestOf(TaskQueue queue) {
     return new Letter.JoinLine(
         Gates.question(queue, requireNonNull(lineOf(queue.key().after()))),
         queue.placeInLine,
-        queue.running + queue.stopping > 0);
+        state.hasLiveRunsOf(queue));
   }
 
   public void receive(Letter.Placed placed) {

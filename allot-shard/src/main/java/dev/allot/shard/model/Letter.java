@@ -179,7 +179,7 @@ public sealed interface Letter {
   @Since(8)
   record Placed(Follow asked, long place) implements Letter {}
 
-  /** From the lines, which have gone back in time: the queues from this one on must join again. */
+  /** From the lines, in a new era: the queues from this one on must join again. */
   @Since(8)
   record RollCall(long era, long fromQueue) implements Letter {}
 

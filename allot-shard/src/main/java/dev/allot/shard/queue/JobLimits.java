@@ -2,6 +2,7 @@ package dev.allot.shard.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import dev.allot.env.Loop;
 import dev.allot.lane.Lane;
 import dev.allot.shard.model.JobPermitReport;
@@ -443,6 +444,14 @@ public final class JobLimits {
 
     private void answered(List<JobPermitReport.Part> parts, @Nullable List<Integer> more) {
       failed = more == null;
+      if (more != null) {
+        // What it was granted is in its name, though it may be back at what it had reported.
+        told =
+            told.withParts(
+                Streams.zip(
+                        parts.stream(), more.stream(), (part, n) -> part.granted(Math.max(0, n)))
+                    .toList());
+      }
       for (int i = 0; more != null && i < parts.size(); i++) {
         JobLimit limit = limits.get(parts.get(i).job());
         if (limit != null) {

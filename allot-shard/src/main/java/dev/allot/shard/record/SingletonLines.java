@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
  * {@link Letter.JoinLine} until the last has left, so one that stored nothing never does, and one
  * that is cancelled lets none pass those before it.
  *
- * <p>Each queue stores its place. If this shard goes back in time, it gives no turn until all have
- * joined again.
+ * <p>Each queue stores its place. In a new era any shard may have gone back in time, so no turn
+ * stands or is given until all have joined again.
  */
 public final class SingletonLines {
   private static final int PER_PAGE = 200;
@@ -32,7 +32,7 @@ public final class SingletonLines {
   /** Its head has the last place that was given, and the last era in which all have joined. */
   private static final JobRef ALL = new JobRef(Lane.ROOT, 0, "", JobRef.UNNUMBERED);
 
-  /** The place whose queues may start, unless the shard has gone back in time since that era. */
+  /** The place whose queues may start, in that era. */
   @Since(8)
   private record Head(long place, long era) {}
 
@@ -106,11 +106,11 @@ public final class SingletonLines {
   /** 0 if no job has it. */
   private long turnIn(JobRef line) {
     Head head = headOf(line);
-    return state.hasGoneBackAfter(head.era) ? 0 : head.place;
+    return head.era < state.era() ? 0 : head.place;
   }
 
   private boolean mayLackJobs() {
-    return state.hasGoneBackAfter(0) && state.hasGoneBackAfter(headOf(ALL).era);
+    return state.era() > 0 && headOf(ALL).era < state.era();
   }
 
   void tick() {

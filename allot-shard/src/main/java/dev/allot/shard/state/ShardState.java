@@ -481,6 +481,13 @@ public final class ShardState {
     }
   }
 
+  /** The claims that came with a backup or an old disk have no runs, or none that go on. */
+  public boolean hasLiveRunsOf(TaskQueue queue) {
+    return claimsWithWorkers(queue).stream()
+        .map(Claim::custody)
+        .anyMatch(custody -> !hasGoneBackAfter(custody == null ? 0 : custody.era()));
+  }
+
   private List<Claim> claimsWithWorkers(TaskQueue queue) {
     return queue.claims == 0
         ? List.of()

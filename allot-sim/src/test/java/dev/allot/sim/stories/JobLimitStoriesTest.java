@@ -9,8 +9,10 @@ import dev.allot.api.Job;
 import dev.allot.api.TaskRequest;
 import dev.allot.gateway.PoolApi;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.testkit.World;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +41,19 @@ class JobLimitStoriesTest {
     long tookMs = runs().stream().mapToLong(Stage.Run::toMs).max().orElseThrow() - sentAtMs;
     // Each start takes a commit.
     assertThat(tookMs).isLessThan(idealMs + 100 + 25L * Math.ceilDiv(tasks, limit));
+  }
+
+  /** In one of seven, a shard gives a permit up while the answer with another is on its way. */
+  @Test
+  @Tag("sweep")
+  void noPermitIdlesForARound() {
+    for (int seed = 1; seed <= 40; seed++) {
+      Stage pool = new Stage(new World(seed), 8, Map.of("a", lane(1)), _ -> {}, peers(8, 8));
+      pool.submit(60, limited(3, 1_000).build());
+      pool.world.runForMs(20_600);
+
+      assertThat(pool.jobs("j")).as("seed %d", seed).map(Job::succeeded).containsExactly(60L);
+    }
   }
 
   @Test

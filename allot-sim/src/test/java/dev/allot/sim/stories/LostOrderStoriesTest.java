@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.allot.api.ApiError;
@@ -95,33 +93,35 @@ class LostOrderStoriesTest {
   @Test
   @Tag("sweep")
   void andOnAShardThatHadNoneOfTheirJob() {
-    Stage crowded = new Stage(8, Map.of("a", lane(1)), peers(4, 32));
-    crowded.submit(128, STEP.toBuilder().job(null).maxRunning(null).sleepMs(20_000L).build());
+    Stage crowded = new Stage(2, Map.of("a", lane(1)), peers(4, 32));
+    TaskRequest.Builder plain = STEP.toBuilder().maxRunning(null);
+    crowded.submit(128, plain.job(null).sleepMs(15_000L).build());
     crowded.world.runForMs(1_000);
     for (List<Integer> items : List.of(List.of(1, 4, 5), List.of(2, 3))) {
-      for (int first = 0; first < 4_000; first += 500) {
-        crowded.submit(
-            IntStream.range(first, first + 500)
-                .boxed()
-                .flatMap(
-                    job ->
-                        items.stream()
-                            .map(i -> STEP.toBuilder().job("j" + job).key("j" + job + ":" + i)))
-                .map(TaskRequest.Builder::build)
-                .toList());
+      crowded.submit(
+          IntStream.range(0, 40)
+              .boxed()
+              .flatMap(
+                  job ->
+                      items.stream()
+                          .map(i -> STEP.toBuilder().job("j" + job).key("j" + job + ":" + i)))
+              .map(TaskRequest.Builder::build)
+              .toList());
+      crowded.world.runForMs(1_000);
+      if (items.size() == 3) {
+        for (int part = 0; part < 2; part++) {
+          crowded.submit(jobs("held" + part + "-", 550, 12, STEP.toBuilder().hold(true).build()));
+        }
+        crowded.submit(jobs("plain", 3_000, 1, plain.sleepMs(400L).build()));
       }
     }
     assertThat(crowded.runs(run -> run.request().job() != null)).isEmpty();
-    crowded.world.runForMs(21_000);
+    crowded.world.runForMs(40_000);
 
-    var runs = crowded.runs(run -> run.request().job() != null);
+    var runs = crowded.runs(run -> run.request().maxRunning() != null);
     assertThat(Multimaps.index(runs, run -> run.request().job()).asMap().values())
-        .anyMatch(job -> job.size() > 1)
-        .allSatisfy(
-            job ->
-                assertThat(job)
-                    .map(run -> Iterables.getLast(Splitter.on(':').split(run.request().key())))
-                    .isEqualTo(List.of("1", "2", "3", "4", "5").subList(0, job.size())));
+        .hasSize(40)
+        .allSatisfy(job -> assertThat(job).map(run -> run.request().key()).hasSize(5).isSorted());
   }
 
   @Test

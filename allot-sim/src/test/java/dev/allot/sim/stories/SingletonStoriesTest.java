@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs that share a line run one after another, in the order in which they were accepted. */
 class SingletonStoriesTest {
@@ -98,6 +99,43 @@ class SingletonStoriesTest {
     assertThat(turns(restored)).hasSizeGreaterThan(4).isSorted().endsWith(999);
   }
 
+  /** The backup has later jobs running, and earlier ones that have yet to. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norHangsAChainWhoseJobsAlsoFollowEachOther(int seed) {
+    Stage original = BackupStoriesTest.original(seed, 6);
+    sendChain(original);
+    SimulatedBackup backup = SimulatedBackup.take(original, _ -> original.world.runForMs(3_000));
+    var views = new ViewCheck(_ -> {});
+    views.succeed(original.view());
+    Stage restored = BackupStoriesTest.empty(views, seed, 5);
+    backup.restore(restored, () -> {});
+    restored.world.runForMs(90_000);
+
+    assertThat(turns(restored)).isSorted().endsWith(29);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  @Tag("sweep")
+  void norDoesAnyShardsOldCopy(int shard) {
+    Stage stage = new Stage(4, Map.of("a", Stage.lane(1)), Stage.peers(16, 4));
+    sendChain(stage);
+    Runnable goBack = Disasters.prepare(stage, Disasters.Kind.OLD_COPY, shard);
+    stage.world.runForMs(10_000);
+    goBack.run();
+    stage.world.runForMs(120_000);
+
+    assertThat(stage.jobs(null)).hasSize(30).allMatch(job -> job.unfinished() == 0);
+  }
+
+  private static void sendChain(Stage stage) {
+    for (int number = 0; number < 30; number++) {
+      List<String> before = number == 0 ? null : List.of("j" + (number - 1));
+      stage.submit(1, sleep("j" + number, 1_000).singleton("line").after(before).build());
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(Disasters.Kind.class)
   @Tag("sweep")
@@ -160,6 +198,27 @@ class SingletonStoriesTest {
     Stage.assertFails(
         () -> stage.send(List.of(job(0, 1, 10).getFirst(), job(1, 1, 10).getFirst())),
         ApiError.Code.INVALID);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a restore a follower waits for its job's rerun, which stands behind it",
+      withExceptions = AssertionError.class)
+  void aRestoreLetsNoFollowerAndRerunWaitForEachOther() {
+    Stage original = BackupStoriesTest.original(1, 6);
+    original.submit(1, PipelineStage.failing("j0").singleton("line").build());
+    original.submit(job(1, 1, 30_000));
+    original.submit(1, sleep("j2", 10).singleton("line").afterAny(List.of("j0")).build());
+    original.world.runForMs(2_000);
+    original.rerun("a", "j0");
+    SimulatedBackup backup = SimulatedBackup.take(original, _ -> {});
+    var views = new ViewCheck(_ -> {});
+    views.succeed(original.view());
+    Stage restored = BackupStoriesTest.empty(views, 1, 5);
+    backup.restore(restored, () -> {});
+    restored.world.runForMs(90_000);
+
+    assertThat(PipelineStage.job(restored, "j2").succeeded()).isEqualTo(1);
   }
 
   @Test
