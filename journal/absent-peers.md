@@ -98,3 +98,9 @@ In a pool of five, a backup was saved and 60,000 results expired while one peer 
 `ShortLaneStoriesTest` ran shares seed 810010, which failed with this change: t2 was 5.2% short and t5 6.5% over. Without the change, the same workload fails under each of the simulator's seeds 1 to 4, in the same two lanes, by 5.3 to 6.3% and 7.1 to 9.4%. So the miss is the scheduler's. t2's bursts need the two scarce peers that t5 also uses, but we did not trace it. It is now an expected failure in `MissedSharesTest`.
 
 The rule that the seed guarded has a story of its own. A lane that is due 3.5 slots gets 3.53 with the rule, and 4.00 without. Six earlier drafts passed without the rule, probably as some other lane was short enough to slow the overserved one anyway.
+
+## Copying at once after all (Q7 of 0.9.0), tried and removed
+
+One line makes stand-ins copy as soon as no spare copy runs, while the absent peer keeps its own (9cb80e08d). `aSecondFailureLeavesHistoryOnThreeRunningDisks` then passed, and 15 other cases of `AbsentPeerTest` failed. Three that count bytes showed 1.8 to 3.9 MB of history copied in those small pools, where none is now. That is the cost that this design removed, and it grows with the store, at every pause and every restart of a roll.
+
+No rule has both. Three running copies after two failures take four before the second, and the fourth is a copy of everything. The promise holds either way, as the history stays on four disks.

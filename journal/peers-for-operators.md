@@ -52,7 +52,7 @@ A peer gives up its vote when its drain begins. So once its shards are copied, t
 
 When a machine dies, you need do nothing. Its shards normally serve again within a second of being needed, and its tasks run again after about 15 s, unless they have run long. `allot status` names it for a day, and `allot peers` lists it as `dead` for a week or until it is back.
 
-A worker that is gone is not listed, and raises no alert. Only a cordon outlasts it, in case it restarts, and the pool keeps the latest 32 of those.
+A worker that is gone is not listed, and raises no alert. Only a cordon outlasts it, in case it restarts, and the pool kept the latest 32 of those, [which was too few](bugs/cordons-lapsed-while-workers-were-down.md).
 
 A cordoned peer stays a member, keeps its shards, and lets its tasks finish. The cordon follows the peer's ids, so it lasts through restarts, new addresses and a new disk, and you can also cordon a peer that is down. A host's name stands for all the peers on it; for one of them, give its id or URL.
 

@@ -42,7 +42,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N52, N53 | [Starved machines make many views, and go on taking tasks.](starved-machines.md) | `StarvedMachineStoriesTest` |
 | N56 | [One absent shard holds up jobs, and `--no-suspend` tasks.](absent-shard-holds-up-jobs.md) | `JobHomeAwayStoriesTest`, `CapsInASplitStoriesTest` |
 | N27 | [`missing` is stale.](leads-on-jobs.md) | `MisleadingReportsStoriesTest` |
-| last-shares-1 | [Usage shows too much due when a peer joins or comes back.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
+| Q73, in part | [What was due is off around an outage.](usage-says-little-was-due-after-a-crash.md) | `MisleadingReportsStoriesTest` |
 | N27 | [Demand counts parked jobs several times.](demand-counts-parked-jobs-twice.md) | `DemandStoriesTest` |
 | K37 | [Each waiting lane costs CPU.](many-lanes-cost-each-start.md) | `WaitingLanesStoriesTest` |
 | | [Placing a task takes too many messages.](fan-out-test-passed-by-luck.md) | `FanOutTest` |
@@ -84,7 +84,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | A slot idles after a command, a keyless job stays `incomplete`, and a folder of backups only grows. | They are on purpose. `MachineEndTest` requires the first. |
 | | Plain `snakemake --cluster` waits for a lost job, and Snakemake hears late of an array. | The wait is Snakemake's own. |
 | | Ranks under Landlock alone, `noexec` on every folder, and a container's unknown entry point | Each needs a host that is set up so. |
-| | SIGTERM while the JVM starts | None of our code runs yet. |
+| Q41 | [SIGTERM while the JVM starts](../trying-the-operators-last-bugs.md) | None of our code runs yet. |
 | | Missed targets of speed | They are measured by the benchmarks that the known issues name. |
 
 The leads of [the first testers](../testing-after-0.7.md), of [the next](../testing-after-0.7-again.md), of [the third](../testing-after-0.7-a-third-time.md) and of [the last](../testing-before-0.8.md) are not among these.

@@ -17,3 +17,9 @@ N55 has no fix short of a new call that gives files up. Send 700 kB under a quot
 A later model built that deletion. A sweep gave no grace to a lane that was over half its quota, so that `youngFromMs` was the present. With the store's clock a minute on, the second file was then taken. But a task that named the first was refused with "has no set", a minute after its upload had been confirmed. That trades a refusal for a loss, so it was undone.
 
 **Tests.** In `FileStoreTest`, `aLaneKeepsToItsQuotaThroughSeveralPeers` failed before. `aLaneAtItsQuotaCanMakeRoom` is expected to fail.
+
+## Reservations in the store (Q30 of 0.9.0), tried and removed
+
+A peer that reserved over a sixteenth of the room for a task's files wrote a note of their keys and sizes to the store, and each count added the noted pieces that it had not listed. So nothing counted twice, and `twoSetsThatBeginAtOnceKeepToTheQuota` passed.
+
+But the store cannot tell a slow peer from a dead one. A peer that died after its note made the next attempt lose its files, in a lane that held nothing. `aPeerThatDiesBeforeItsFirstPieceCostsTheNextAttemptNoFiles` showed that, and stays. A passed quota costs some disk until the next count, and a wrong refusal costs a finished task's work, so the trial (ed92f2040) was removed.

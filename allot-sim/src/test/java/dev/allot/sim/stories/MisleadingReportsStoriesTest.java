@@ -79,6 +79,25 @@ class MisleadingReportsStoriesTest {
   }
 
   @Test
+  @Tag("sweep")
+  @ExpectedToFail(
+      value = "no decider counts what is due while most stable peers are down",
+      withExceptions = AssertionError.class)
+  void norDoesAnOutage() {
+    Stage stage = new Stage(8, Map.of("a", lane(1)), peers(5, 0), peers(3, 8).asWorkerOnly());
+    stage.submit(20, Stage.sleep("a", 600_000));
+    stage.world.runForMs(60_000);
+    stage.pool.hosts().subList(0, 3).forEach(host -> host.machine().crash());
+    stage.world.runForMs(25_000);
+    stage.pool.hosts().subList(0, 3).forEach(stage.pool::start);
+    stage.world.runForMs(45_000);
+
+    Usage usage = stage.call((api, reply) -> api.usage(90_000, 9, reply));
+    assertThat(usage.lanes().getFirst().dueMs())
+        .allSatisfy(dueMs -> assertThat(1.0 * dueMs / usage.stepMs()).isBetween(15.0, 22.0));
+  }
+
+  @Test
   void norDoesAPeerThatJoins() {
     Map<String, Lanes.Node> lanes =
         Stream.of("a", "b", "c", "d", "e", "f").collect(toMap(name -> name, _ -> lane(1)));
