@@ -37,4 +37,26 @@ A shell that stays as the JVM's parent could hold the signal back, but every pid
 
 ## Checks of the earlier mends
 
-CHECKS
+**The testers' scripts** ran once each at 0d140cf53, on three shared cores, and so did each control. All 36 runs held: keys-1 to keys-10, and steward-1, 3, 4, 5, 7, 8, 10 and 12. With the later mends, keeper-4, 6 and 7 held once each, with their controls.
+
+**Planted bugs.** The Python tests of backups had never been seen to fail, so we put their bugs back.
+
+| Planted | In | The test that failed |
+| --- | --- | --- |
+| The audit mark is compared after the last page | Python | `views_that_change_while_shard_0_is_read` |
+| The store opens before its objects are in | Python | `a_restore_may_be_interrupted` |
+| Nothing is taken from the earlier backup | Python | `takes_what_the_pool_has_lost` |
+| Dropped output is a gap | Python | `output_is_a_gap_while_its_peer_is_away` |
+| Expired output is a gap | Python | `output_that_expires` |
+| A backup is dated by its end | Python | `names_its_date` |
+| A backup without files replaces one with them | Python | `hides_none` |
+| The newest backup counts, though it has no files | Python | None at first, as a folder finds pieces by their digests anyway. `output_is_a_gap_while_its_peer_is_away` now does. |
+| The same, for `--only-files` | Java | `hides_none` |
+| A restore's finish does not open the store | Java | `by_a_program_for_the_last_release` |
+| Output is read only from a store that takes writes | Java | `a_store_that_takes_no_writes` |
+| Unfinished tasks name no earlier attempts | Java | `has_earlier_attempts` |
+| The peers of an earlier pool are waited for | Java | `output_is_a_gap_while_its_peer_is_away` |
+
+The five in Java were planted together, and each test failed with its own bug's message.
+
+**By reading,** `RestoredPipelineTest` backs up a drawn pipeline under load, interrupts the restore at each call, and compares the endings. `DerivedTokensTest` crosses the kinds of token, and the bound proof and Q28 each have their test.

@@ -24,6 +24,7 @@ import java.util.zip.ZipEntry;
  * JDK's writer deflates them itself, one at a time.
  */
 @Since(8)
+@SuppressWarnings("ByteBufferBackingArray") // Each is from buffer(), and is filled whole.
 final class ZipWriter implements Closeable {
   private static final short VERSION = 45;
 
