@@ -4,7 +4,6 @@ import dev.allot.env.PeerId;
 import dev.allot.scheduler.decider.DeciderRing;
 import dev.allot.scheduler.decider.LaneReport;
 import dev.allot.scheduler.decider.Rest;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,21 +21,26 @@ final class HeardLanes {
   /** A lane that rests is forgotten once its word has failed to come this often. */
   private static final int RESTS_AWAITED = 4;
 
+  /** After a stop of all stable peers, the shards open one by one over about half this time. */
+  private static final long SHARDS_AWAITED_MS = 30_000;
+
   private Map<Integer, Heard> lanes = new LinkedHashMap<>();
 
   private long listeningSinceMs;
+  private long allShardsAtMs = Long.MIN_VALUE;
   private long readAtMs = Long.MIN_VALUE;
 
   /** {@code atMs} is when it last stood, which may be long after it was said. */
   private record Heard(PeerId decider, LaneReport report, long saidAtMs, long atMs) {}
 
-  List<LaneReport> read(Collection<LoadTable.Notice> notices, DeciderRing deciders, long nowMs) {
+  List<LaneReport> read(LoadTable table, DeciderRing deciders, long nowMs) {
+    allShardsAtMs = table.hasAllShards() ? nowMs : allShardsAtMs;
     listeningSinceMs = readAtMs < nowMs - HANDOVER_MS ? nowMs : listeningSinceMs;
     readAtMs = nowMs;
     Map<Integer, Heard> before = lanes;
     lanes = LinkedHashMap.newLinkedHashMap(before.size());
     Map<PeerId, @Nullable Rest> rests = new HashMap<>();
-    for (LoadTable.Notice notice : notices) {
+    for (LoadTable.Notice notice : table.notices()) {
       rests.put(notice.owner(), notice.report().rest());
       for (LaneReport report : notice.report().lanes()) {
         if (notice.owner().equals(deciders.of(report.lane()))) {
@@ -58,8 +62,9 @@ final class HeardLanes {
     return lanes.values().stream().map(Heard::report).toList();
   }
 
-  /** A new owner has no last word of the lanes whose deciders moved as it became one. */
+  /** A new owner has no last word of lanes whose deciders have moved, or whose shards are shut. */
   boolean complete(long nowMs) {
-    return readAtMs >= nowMs - HANDOVER_MS && nowMs - listeningSinceMs >= HANDOVER_MS;
+    long waitsMs = allShardsAtMs >= listeningSinceMs ? HANDOVER_MS : SHARDS_AWAITED_MS;
+    return readAtMs >= nowMs - HANDOVER_MS && nowMs - listeningSinceMs >= waitsMs;
   }
 }

@@ -141,6 +141,10 @@ final class LoadTable {
         .toList();
   }
 
+  boolean hasAllShards() {
+    return shards().size() == shards.length;
+  }
+
   List<Posted> shards() {
     List<Posted> known = new ArrayList<>(shards.length);
     for (Posted posted : shards) {

@@ -160,7 +160,7 @@ final class Scheduling {
   /** Digests the load table. */
   void hear() {
     List<LaneReport> reports =
-        heard.read(peer.loadTable().notices(), pool.deciders(), peer.context().loop().nowMs());
+        heard.read(peer.loadTable(), pool.deciders(), peer.context().loop().nowMs());
     pool.rushes().hear(reports, peer.context().loop().nowMs());
     pool.hear(reports, peer.loadTable().vacancies());
     pool.slowWorkers().hear(peer.loadTable().delays(), peer.context().loop().nowMs());

@@ -290,8 +290,7 @@ public final class Meter {
 
   /** For how long its oldest claim has been at work; 0 if it has none. */
   public long oldestMs() {
-    long ageMs = runs.isEmpty() ? 0 : loop.nowMs() - runs.values().iterator().next().openedAtMs;
-    return Math.round(ageMs * efficiency());
+    return runs.isEmpty() ? 0 : Math.round(doneMs(runs.keySet().iterator().next()) * efficiency());
   }
 
   public int slotsAt(PeerId worker) {

@@ -82,6 +82,15 @@ final class LaneTally {
     return more;
   }
 
+  /** For how long its oldest task has been at work; 0 if it has none, or before level 8. */
+  long oldestMs(long nowMs) {
+    long oldestMs = 0;
+    for (PartState part : parts.values()) {
+      oldestMs = Math.max(oldestMs, part.oldestMs(nowMs));
+    }
+    return oldestMs;
+  }
+
   void sent(PartState part, PartOrder order, long nowMs) {
     countedOn = null;
     part.sent(order, nowMs);

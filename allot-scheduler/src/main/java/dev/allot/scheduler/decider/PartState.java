@@ -204,7 +204,7 @@ final class PartState {
   }
 
   long oldestMs(long nowMs) {
-    long toldMs = requireNonNullElse(report.oldestMs(), Long.MAX_VALUE / 2);
+    long toldMs = requireNonNullElse(report.oldestMs(), 0L);
     return toldMs == 0 ? 0 : toldMs + nowMs - heardAtMs;
   }
 

@@ -30,10 +30,8 @@ final class Turnover {
     for (ShapeQueue queue : tally.queues) {
       lengthMs = Math.max(lengthMs, queue.brief() ? queue.usualMs : 0);
     }
-    for (PartState part : tally.parts.values()) {
-      if (!Bid.brief(lengthMs) || part.oldestMs(nowMs) >= 2 * lengthMs) {
-        countedFrom = tally.runs;
-      }
+    if (!Bid.brief(lengthMs) || tally.oldestMs(nowMs) >= 2 * lengthMs) {
+      countedFrom = tally.runs;
     }
     return SLOTS_FOR_AN_END * (tally.runs - countedFrom);
   }
