@@ -94,8 +94,7 @@ public class DeciderStoriesTest {
     },
 
     /** Its claim is in the commit that accepts it, so it starts as the client is answered. */
-    A_SHARD_STARTS_WITHIN_ITS_BUDGET(
-        "scheduler/budget/BudgetedPart", "/ 2 ? 0 : slots;", "/ 2 ? 0 : 0;") {
+    A_SHARD_STARTS_WITHIN_ITS_BUDGET("scheduler/budget/BudgetedPart", "runs ? 0 : slots;", "0;") {
       @Override
       void play() {
         Stage stage = new Stage(8, Map.of("batch", lane(1), "web", lane(1)), peers(12, 8));

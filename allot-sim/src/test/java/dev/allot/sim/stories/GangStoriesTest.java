@@ -473,6 +473,22 @@ class GangStoriesTest {
   }
 
   @Test
+  @ExpectedToFail("to risk one more untimed task whenever it waits would keep it out for ever")
+  void soItDoesIfThatTaskCameLateInALongWait() {
+    stage.submit(1, sleep("c", 300_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(1_000);
+    submit(gang("a", 12, 1_000).exclusive(true));
+    stage.world.runForMs(290_000);
+    stage.submit(1, sleep("b", 3_600_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(30_000);
+
+    List<String> ids = stage.submit(4, sleep("b", 1_000));
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.states(ids)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void norCanItsTasksThatNobodyHasTimed() {
     stage.submit(1, sleep("c", 100_000).toBuilder().suspend(false).build());
     stage.world.runForMs(1_000);
