@@ -31,7 +31,7 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 | An old pool | [listing jobs](listing-jobs.md), [arrays and common parts](arrays-and-common-parts.md), [its chores](chores-of-an-old-pool.md), [cold reads](cold-reads.md), [half a day of history](a-day-of-history.md), [copying in bulk](copying-in-bulk.md), [lanes that rest](resting-lanes.md), [fewer packets](fewer-packets.md) |
 | Inside a job | [entering a task](entering-a-task.md), [the peer runs steps](steps-in-the-peer.md), [changing a job](changing-a-job.md), [notices](notices.md), [several machines](several-machines.md), [a resident JVM](resident-jvm.md) |
 | Under way | [built, and not merged yet](built-and-not-merged.md) |
-| Shares at level 7 | [surges](surges.md), [starts in a surge](starts-in-a-surge.md), [oldest first](oldest-first.md), [jobs share slot-time](jobs-share-slot-time.md), [slowed tasks are demand](slowed-tasks-are-demand.md), [two false alarms of the judge](two-false-alarms-of-the-judge.md), [five rules that stay](five-rules-that-stay.md) |
+| Shares at level 7 | [surges](surges.md), [starts in a surge](starts-in-a-surge.md), [remedies](remedies-for-shares.md), [oldest first](oldest-first.md), [jobs share slot-time](jobs-share-slot-time.md), [slowed tasks are demand](slowed-tasks-are-demand.md), [two false alarms of the judge](two-false-alarms-of-the-judge.md), [five rules that stay](five-rules-that-stay.md) |
 | Scheduling | [slowing a borrower](slowing.md), [charging by progress](charging-by-progress.md), [what cannot be squeezed](what-cannot-be-squeezed.md), [mixed shapes](mixed-shapes.md), and before them [taking slots back](taking-slots-back.md), [fair order](fair-order.md), [small lanes](small-lanes.md), [getting a slot to the right task](slots.md), [noisy neighbours](noisy-neighbours.md), [what a cancelled task pays](cancelling.md), [spreading load among owners](gossip.md), [shares when the peers are the limit](congestion.md), [the brake](brake.md), [notice of a task](notice.md), [many small peers](small-peers.md), [one decider for each lane](one-decider.md), [making the deciders win](winning-on-shares.md), [switching to them](switching-to-deciders.md), [eviction](eviction.md), [the faults of their merge](merging-the-scheduler.md), [demand for autoscalers](demand-and-notice.md), [crowded peers](crowded-peers.md), [expected memory](expected-memory.md), [peers on standby](standing-by.md), [sharing starts](sharing-starts.md), [kept offers](kept-offers.md), [whole machines](whole-machines.md) |
 | Jobs | [one job after another](jobs-in-order.md), [limits on a job](job-limits.md), [listing tasks](listing-tasks.md), [a job's time left](time-left.md), [blaming a peer](blaming-a-peer.md), [a year of charges](charges-for-a-year.md), [jobs as records](job-records.md), [sending them](sending-jobs.md), [pipelines](pipelines.md), [the last wrong answers](last-wrong-answers.md), [a model of jobs](a-model-of-jobs.md) |
 | Storage | [what a shard writes](shard-layout.md), [spreading a busy lane](spreading-lanes.md), [the write path](write-path.md), [the redo log](redo-log.md), [reconciling copies](replication-footprints.md), [placing shards](shard-placement.md), [a slow third replica](slow-replica.md), [four disks](four-disks.md), [swaps under strain](swaps-under-strain.md), [requests for patches](patch-requests.md), [a shard out of reach](lost-shard.md), [RocksDB](store-on-rocksdb.md), [damaged stores and bad shards](damaged-stores.md), [a full disk](full-disk.md), [retention](retention.md), [what is submitted, stored and launched](task-records.md), [the store and its libraries](store-and-its-libraries.md), [the model of sealing](sealing-model.md), [five seats](five-seats.md), [live backups](live-backup.md), [the audit log](audit-log.md), [the file store](file-store.md), [a generated codec](generated-codec.md), [plain copies of inputs](plain-copies-of-inputs.md), [shards that go back in time](going-back-in-time.md) |

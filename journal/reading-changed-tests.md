@@ -219,3 +219,25 @@ A model that wrote none of them read these.
 | `caps_hold` | A parked run leaves its cap, as the manual says. |
 | `no_process_outlives` | **Weaker:** it does not judge the 1.5 s before a second kill of the same peer, nor a task's further machines. |
 | `nothing_is_stopped_for_a_share` | **Weaker:** one excused pause excuses every reply that shows that task as suspended. Its other pauses are still judged by the log. |
+
+## The excuses of 0.9.0, read again
+
+A model that wrote none of them asked of each what fault it would let through. Five were narrowed, each with a planted story that the old check passed.
+
+| Excuse | Verdict |
+| --- | --- |
+| `no_process_outlives` skips a task's further machines. | **Taken back.** A rank could outlive its peer unseen. |
+| It skips 1.5 s before a second kill. | Sound. The kill can take the line that logs a thaw, and a process that never stopped shows earlier. |
+| `nothing_is_stopped_for_a_share` excuses every reply about a task with one excused pause. | **Narrowed** to replies from during that pause, and its result. |
+| `no_false_not_found` excuses a witness's gone output. | **Narrowed** to lost attempts, and output that the result places only on its peer. Only the fetcher's reads had been judged. |
+| `speeds_are_reported` skips a task whose peer was stopped. | **Narrowed.** The log may differ by the length of the stop. |
+| `borrowers_keep_a_tenth` excuses the time beside any lost attempt. | **Narrowed** to tasks that are wide or need that peer, as for recorded ones. |
+| `caps_hold`, `at_most_once`, `slowing_names_its_cause` | Sound. The first follows the manual, two starts still fail the second, and the third excuses only a missing name. |
+| The judge's limit at the finish is twice the ideal's worst miss. | Sound, though wide. [A perfect scheduler misses](surges.md#credited-as-they-end) too, and one draw in eleven passes the worst of ten. Seeds 44, 608 and 810152 still fail it. |
+| A peer may drain for a debtor. | Sound. A lane that its debt bars reserves nothing, and the number of such peers is bounded as for any lane. |
+| `ViewCheck`, `ListingReader`, the operator's `--join`, `poolIsWhole`, `RunCheck` | Sound. An excused repeat must be counted as an eviction, and a shard may wait only for a disk that no machine has. |
+| `PeerCostStoriesTest`, `lost_after: 0`, the rolls' time | Sound. The story wants all slots full after 1.75 s, and a slow roll still fails its target. |
+| Seed 810010 became an expected failure. | It hides no regression, as [the workload failed before that change too](absent-peers.md). It is still open. |
+| Expected failures that list several seeds | They hide nothing, but any change can make one pass. `aLaneOfWideBurstsGetsItsShare` has only one seed. |
+| The swarm draws no sick machine, health check or `exec`. | A gap and no excuse. It stays. |
+| Two expected failures of sleeping commands had gone. | They are back. |

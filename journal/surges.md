@@ -74,12 +74,12 @@ The figures are the worst of all sixty teams, over the ten minutes from the last
 | A lone backlog is held for only 1.2 s, and a first comer keeps a lead of at most 8 s of its sure share | 2, 3, 4, 5 | 5.9, 4.2, 1.3, 3.1*, and 3.9, 3.7, 0.5, 1.6 in full |
 | **A lane at its limit saves up no lag** | 2, 3, 4, 5 | 1.2, 1.4, 1.7, 1.9* |
 
-- **Lag undid the limit.** Small teams fell behind while held, and on release spent that on tasks that still looked brief. One went from 1.1 to 2.6 shares in 2 s. The rule at first held for every backlog at its limit. That redrew `StolenCpuTest`, `SharedStartsTest` and a story of readings, which then failed, probably by chance. It now holds only once arrivals have gone on for 1.2 s, as a shorter hold leaves little lag.
+- **Lag undid the limit.** Small teams fell behind while held, and on release spent that on tasks that still looked brief. One went from 1.1 to 2.6 shares in 2 s. The rule at first held for every backlog at its limit. That redrew `StolenCpuTest`, `SharedStartsTest` and a story of readings, which then failed. It now holds only once arrivals have gone on for 1.2 s, as a shorter hold leaves little lag.
 - **The quick doubling in a pause spares pools of few lanes.** Two teams of three fill the pool in 3 s, where the proposal took 5.
 - **A lone lane that is sure of a quarter is not held.** With four teams half a second apart, the first took the whole pool and ended 0.5 to 1.8% over, in eight runs.
 - **A longer hold on a lone lane lost.** With 2.4 s, a lane that was sure of a 28th was 7% short in a window that began when it was alone. That is "Hold a surge's first comers through a pause, and a lone burst for a moment".
 - **Forgiving a first comer's whole lead lost.** On `soItIsAmongSixtyTeamsOnSlowDisks` with 2 to 9 shards, it was 2.9 to 12.2% short when it repaid all, up to 6.1% over when it repaid none, and at most 5.5% over now. Those windows are of two minutes.
-- **Brief tasks are not spared.** Every mix looks brief at first, and one of 90% brief tasks fills its slots with the other 10% within a second. Only the age of a lane's oldest run would tell, which its decider does not hear. That was reasoned, and not built.
+- **Brief tasks are not spared.** Every mix looks brief at first, and one of 90% brief tasks fills its slots with the other 10% within a second. Only the age of a lane's oldest run would tell, which was [built later](#sparing-brief-tasks).
 
 In full, on orders that we had not tuned to, the worst team was 0.4 and 1.7% off, and 0.6% with a pause of 2.5 s. With the benchmark's silent lanes, order 1 went from 16 to 0.2%, and used 58% of the slots in its first 20 s, against 68%. Those runs came before the rule on lag was narrowed. After that, orders 2, 3, 9 and 10 gave 3.1, 0.9, 2.9 and 0.9%.
 
@@ -99,11 +99,45 @@ The clients' own start-up bounds that `make`. A simulated surge uses 69 to 72% o
 
 **Guard.** Of `swarm --shares` seeds 77001 to 77200, 17 fail by the mended judge, as many as on 0.9.0. Seven leave a backlog under half its due, where six did. Of 150 fresh seeds, 8830001 to 8830150, six fail. The other 350 of the guard were not run, and neither set was run on the last two changes of the scheduler.
 
+## A second reading of the narrowed rule on lag
+
+A model that had not written it asked whether narrowing that rule had hidden a fault. It had not: the wide rule was the fault.
+
+| | Wide rule | Narrowed |
+| --- | --- | --- |
+| `StolenCpuTest` fails, of ten seeds | 3 | 0 |
+| `SharedStartsTest` fails | 3 | 0 |
+| The readings' mean is under 0.9 of the truth | 2 | 0, with two at 0.90 |
+| Worst team in eight surges, projected, % | 2.2 to 3.9 | 1.3 to 4.3 |
+
+Half of those surges came all at once, where the narrowed rule does not apply. Share seed 608 is the open bug K58, which comes and goes with the draw, as seed 44 does.
+
+## Sparing brief tasks
+
+From level 8 a shard reports the age of its oldest run. While that is under twice the usual length, each task that ends during a hold earns its lane two slots (`Turnover`). The brief's mix earns next to nothing: with and without the rule, 18 simulated surges gave the same worst team in 15, and at most 2 points more in the others.
+
+| Seconds on three real peers, as above | The least | 0.9.0 | Held | Now |
+| --- | --- | --- | --- | --- |
+| One lane, 1 s; 0.1 s | 2; 1 | 3.0; 1.4 | 3.9; 2.3 | 3.5; 1.4 |
+| Two lanes together, 1 s; 0.1 s | 2; 1 | 2.2; 2.2 | 6.2; 4.5 | 6.1; 1.4 |
+
+- **A fixed 200 ms for launching lost.** A lane that was sure of 10 slots, with one long task in ten, began 61 long ones before the first counted as old.
+- **The usual length alone lost** on real peers, where it was still that of the lane's last job. The time until the first end now counts too.
+- **Small pools are not spared as such.** A lane can take as many shares of a small pool as of a large one, and nothing is known of a task of 1 s until a second has passed.
+
+Those 18 surges were projected from 22 s on 400 workers, where the smallest team is due 11 slots. The worst team was over 5% off in three, and 9% at most.
+
+## Credited as they end
+
+The real run's lengths were not kept, so we drew 1,000 sets like them. A perfect scheduler holds each team at exactly its share of 32,000 slots from the first second. By the tasks that end within ten minutes, its worst team is 5.5% off in the median, and 4.2 to 7.7% in nine draws of ten. It is within 5% in 28% of them, so the guarantee does not cover this load.
+
+But it is 9.3% off in only 0.6% of the draws. So chance explains over half of the real figure, and probably not all.
+
 ## What no scheduler can do
 
 A lane that holds k shares of commands with r seconds of sleep left gets k × r / 600 of its share of ten minutes, whatever is done short of a kill. For the brief's lengths r is 64 s at once, 114 s after 5 s alone, and 150 to 168 s later. We checked the tester's figures against the mean, 600 / ln 12,000 = 64, and the mean residual life, 150. So no scheduler keeps the first window within 5% for k over 9.9 at once, or over about 4 later. Every later window is right only for k under about 2.
 
-The argument assumes that the pool is not overfilled. Starting k times as many of everyone's commands would even the shares, but only if all of them sleep and memory allows.
+The argument assumes that the pool is not overfilled. Starting k times as many of everyone's commands would even the shares, but only if all of them sleep and memory allows. A second reader ran the bound again and agreed, but found that the guarantee left this condition out, and that its advice to make a lane preemptible [did not work](bugs/preemptible-lanes-evicted-themselves.md).
 
 allot misses sooner than the bound, as it repays a lead of only 8 to 24 s. That stays a bug (`WaitingCommandsStoriesTest`).
 

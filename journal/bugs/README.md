@@ -31,8 +31,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | jobs-4, in part | [Followers with no job are named, and not rerun.](followers-were-left-out-in-silence.md) | `FalseSuccessStoriesTest` |
 | N41, in part | [A job's id can be probed.](job-id-could-be-probed.md) | `OversightStoriesTest` |
 | N42 in part, N55 | [A lane can pass its file quota, and cannot make room.](file-quota-is-rough.md) | `FileStoreTest` |
-| N63, N64, N66, N68, N70, N71, N74 to N76 | [Shares are missed on some mixes,](shares-missed-on-some-mixes.md) and [some backlogs get under half their due](backlogs-under-half-their-due.md). | `MissedSharesTest`, `LostSharesStoriesTest` |
-| N63 | [Brief tasks get none of a cap while a wide one waits for it.](backfill-starved-a-wide-task.md) | `ShortLaneStoriesTest` |
+| N64, N66, N68, N70, N71, N74, N76 | [Shares are missed on some mixes,](shares-missed-on-some-mixes.md) and [some backlogs get under half their due](backlogs-under-half-their-due.md). | `MissedSharesTest`, `LostSharesStoriesTest` |
 | fair-5 in part, K58 | [The first of many teams may finish no task.](small-lanes-kept-their-first-grab.md) | `MissedSharesTest`, `CrowdedPeersTest` |
 | N67, in part | [GPU tasks and small ones keep each other out.](stranded-behind-gpu-tasks.md) | `UnfairStoriesTest` |
 | N72 | [Busy owners delay other lanes](shares-missed-on-some-mixes.md), and pacing wastes starts. | `BusyOwnersTest`, `SharedStartsTest` |

@@ -10,6 +10,19 @@
 
 **Test.** `GangStoriesTest.aLaneWithinItsShareStartsWhileThePoolIsGathered` was an expected failure. `suchALaneCannotKeepItWaitingForEver` guards the other side.
 
-**Still open.** That last generation can be long, and nothing passes meanwhile (`suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay`). Some hold-up cannot be avoided: a lane that always has one task running would keep a task on every machine out for ever. Brief tasks could still pass, if a clear peer knew how long the others need.
+**That last generation can be long,** and nothing passed meanwhile. From level 8 the gang's bid says when the last of its peers should be clear. Brief tasks of any lane pass if they should end in half that time, and so do a modest lane's longer ones. An untimed task is risked while a quarter of the gang's wait so far still lies ahead. That bar rises, so ever new sizes of task cannot starve it, as they once [starved a wide task](backfill-starved-a-wide-task.md). The tests are `suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay`, which was an expected failure, and `norCanItsTasksThatNobodyHasTimed`.
 
-**The judge** skipped every lane of a workload with a gang. `FairnessCheck` now skips only the gang's own lanes, with no new excuse, and the others pass in all four files of `workloads/machines/`. That says little while a gang waits. The old excuses then covered a lane that was 18% short in `backlog.json`, and one that got a sixth of its due in a written scene. Idle slots are still not judged there. When we tried, `beside-gpus` and `beside-preemptible` had peers that idled 2 to 10% of the time for no reason that the judge knows. We did not trace that.
+**Still open.** Late in a long wait, untimed and long tasks are held up (`soItDoesIfThatTaskCameLateInALongWait`). Some such hold cannot be avoided: a lane that always has one task running would keep a task on every machine out for ever.
+
+## The judge
+
+It skipped every lane of a workload with a gang. Once it judged the others, its old excuses still covered nearly any shortfall while a gang waited. Now:
+
+- What a gang holds or gathers beyond its due comes off the other backlogs' dues in proportion, and what it leaves is added. Only that part is excused.
+- Gathering excuses no lane within its share.
+- A gang that starts before its lane has given back its last lead counts as a loan to a debtor. No test plants that.
+- Idle slots are judged. One gang of a kind may gather at a time.
+
+Two new scenes in `FairnessTest` passed the old judge, and fail this one. It at once found [a real bug](wide-borrowers-kept-their-loans.md) in `workloads/machines/backlog.json`. All four files there now pass.
+
+**The idle slots that we could not explain** had two causes. The old rules took the first peers in the list for those that gather, and not the emptiest. And lanes that have kept a gang waiting are debtors, which leave slots idle on purpose. That is up to a sixth of the pool in `beside-preemptible`, and we doubt that the gang gains by it.

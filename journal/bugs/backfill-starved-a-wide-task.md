@@ -6,6 +6,8 @@
 
 **Cause.** The mend let siblings use the room while long tasks were in the wide one's way. It counted the brief tasks of only eight lanes, so the rest looked long. It also let in one task of each size that had not been timed yet, and there was always a new size.
 
-**Fix.** That part of the mend is undone, as starving a task is worse than idling a cap. A sibling of brief tasks can again get nothing while a wide task waits. Counting all the lanes, and timing by lane, is left to try.
+**Fix.** That part of the mend is undone, as starving a task is worse than idling a cap.
 
-**Tests.** In `ShortLaneStoriesTest`, `briefTasksOfManySiblingsDoNotKeepAWideOneFromTheirCap` guards the first case. `briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd` shows the old bug, and is expected to fail.
+**Tests.** In `ShortLaneStoriesTest`, `briefTasksOfManySiblingsDoNotKeepAWideOneFromTheirCap` guards the first case. `briefTasksUseACapWhileAWideOneWaitsForALongOneToEnd` shows the old bug.
+
+**A second try held (Q54 of 0.9.0).** The brief slots of all the lanes under the cap are counted. A lane may run one untimed task in each wait of the wide one, and only if it has run nothing since that began. The old bug's story now passes, and `longTasksOfEverNewSizesDoNotKeepAWideOneFromTheirCap` guards the second case. The wide task waits for one more brief task, or for one untimed task of each sibling that was idle.

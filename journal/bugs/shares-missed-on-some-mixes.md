@@ -10,7 +10,7 @@ Replay a seed with `./allot swarm --shares --seeds N`. The figures are from `061
 | K55 | A task within its sure share is slowed. [Two](slowed-within-its-sure-share.md) [causes](stranded-behind-gpu-tasks.md) are mended. | A task that was stranded while its lane was over its share. | `UnfairStoriesTest.aTaskRunsAtFullSpeedOnceItsLaneHasFallenFromOverItsShare` |
 | K56 | A task is paused for memory. [One cause](paused-for-a-peers-last-memory.md) is mended. | Seeds 40304, 40423 and 298: pauses of 60 to 97 s. | `aTaskThatGrowsIsPausedForAtMostAMinute` |
 | K57 | One start passes a trickle by, and holds a scarce peer. | Seed 87: 0.03 of 0.50 slots. Also 64, 19 and 6. | `aTrickleThatNeedsScarcePeersGetsItsShare` |
-| K58 | A lane that runs many long tasks slowly finishes few. | Seed 810152: 65% short. Seeds 44 and 608 now pass. | `aLaneOfLongTasksCompletesItsShare` |
+| K58 | A lane that runs many long tasks slowly finishes few. | Seed 810152: 65% short. Seeds 44 and 608 come and go. | `aLaneOfLongTasksCompletesItsShare` |
 | K59 | Offers chase lanes that have gone to sleep. | Two lanes that come and go, with gossip 2 s late: 16% off. | `lanesThatComeAndGoGetTheirSharesThoughGossipIsLate` |
 | K60 | Tiny lanes take up what the heavy one is short of. | `many-light-lanes.json`: 9% off. | `lanesThatAreDueAFiftiethOfASlotGetIt` |
 | K61, K69 | Lanes wait behind another's starts at owners that are short of CPU. | Lanes that ask for 24 slots of a mostly idle pool get 11 to 17. | `BusyOwnersTest.theOthersGetTheSlotsThatTheyAskForInAPoolThatIsMostlyIdle` |
@@ -30,7 +30,6 @@ Seeds 10, 37 and 62 now pass, which may be chance, as any change reshuffles a ru
 | N68 | Tasks do not move. When a burst has drained, what is left of it may share peers with another lane's sure share, while other peers idle. The lane had 6 of its 8 slots. | `LostSharesStoriesTest` |
 | N70, N88 | A lane is 4 s behind or ahead when its due falls to a tenth, which makes that 40 s. Seeds 62 to 64 now pass by chance: 4 of 22 later seeds fail. | `soTheyDoInEveryRun` |
 | N74 | Work that is lost with a worker is lag, and only 8 s of it are repaid. The lane was 9% short. To repay it all would spoil the next ten minutes. | `LostSharesStoriesTest` |
-| N75 | A shard whose log stalls reports no task that could start. Its lane ends its reservations, and borrowers get the cleared peers. With syncs of 900 ms, 40 tasks were evicted for 24. | `LostSharesStoriesTest` |
 | N76 | In seed 70591, a lane's wide bursts wait for memory anew each time, for up to 40 s. It is 49% short. | `aLaneOfWideBurstsGetsItsShare` |
 
 Two tries failed. For N70, scaling a tiny lane's lag with its due moved the error to the windows that begin before the fall, and three seeds of four failed, against two. For N75, keeping reservations while a shard is doubted changed nothing, as no shard was. We tried nothing new for the other four, and did not rerun the other cases of N76.
