@@ -103,6 +103,21 @@ class Tools(SlurmTestCase):
         # A job of batchtools deletes its own description as it starts.
         self.expect(ANSWERED | {"batchtools": "^error: .*expired"})
 
+    @slow
+    @unittest.expectedFailure  # Q42: it looks only for a file that the job leaves at its end.
+    def test_snakemakes_plain_cluster_mode_learns_of_a_lost_job(self) -> None:
+        rule = 'rule a:\n  output: "a"\n  shell: "echo $ALLOT_TASK_ID >starts; sleep 900"\n'
+        (folder := self.work / "plain").mkdir()
+        (folder / "Snakefile").write_text(rule)
+        command = ["snakemake", "-q", "-j1", "--cluster", "sbatch"]
+        with subprocess.Popen(command, env=self.env, cwd=folder) as snakemake:
+            try:
+                self.kill_peers(self.peer_running(self.task_of("plain")))
+                self.until(lambda: self.ok("squeue -h") == "")
+                self.assertEqual(snakemake.wait(30), 1)
+            finally:
+                snakemake.kill()
+
     def in_first_attempt(self, task: str) -> bool:
         shown = json.loads(self.allot(f"task {task} --json"))
         return (shown["state"], shown["attempts"]) == ("running", 1)
