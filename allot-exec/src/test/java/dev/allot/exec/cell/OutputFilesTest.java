@@ -145,6 +145,24 @@ class OutputFilesTest extends RunnerCase {
     assertThat(runBesideALateRelay("echo last; grep -q last out").code()).isZero();
   }
 
+  @Test
+  @ExpectedToFail("Q6: a pipe keeps no bounds of a write that is larger than itself")
+  void withAppendALineOfOver64KibIsNotPartedEither() throws IOException {
+    task.append(true);
+    runBesideALateRelay(
+        """
+        perl -e '$_ = "x" x 200000 . "\\n"; substr($_, 0, syswrite STDOUT, $_) = "" while length' &
+        while grep -qv '(perl) [SZ]' /proc/$!/stat; do sleep 0.01; done; kill -STOP $!
+        while grep -qv '(perl) [TZ]' /proc/$!/stat; do sleep 0.01; done
+        kill -CONT $(cat /proc/$PPID/task/$PPID/children)
+        until [ -s out ]; do sleep 0.01; done; echo y >>out; kill -CONT $!; wait
+        """);
+
+    assertThat(Files.readAllLines(shared.resolve("out")))
+        .map(String::length)
+        .containsExactly(200_000, 1);
+  }
+
   /** As on a busy machine, the relay gets no CPU for a moment. */
   private Runner.Exit runBesideALateRelay(String script) {
     String late =
