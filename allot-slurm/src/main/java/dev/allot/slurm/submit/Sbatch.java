@@ -36,8 +36,6 @@ public final class Sbatch implements SlurmProgram {
   private static final Pattern SNAKEMAKE_JOB =
       Pattern.compile("(?s)\\s-m snakemake\\s.*?\\s--mode\\s");
 
-  private static final Pattern SNAKEMAKE_FAILURE = Pattern.compile("touch '[^']*[.]jobfailed'");
-
   private final SlurmCaller caller;
   private final Set<String> warnings = new LinkedHashSet<>();
   private final SlurmSyntax syntax = SubmitSyntax.ofSbatch();
@@ -56,15 +54,10 @@ public final class Sbatch implements SlurmProgram {
     Optional<Path> file = typed.operands().stream().findFirst().map(caller.folder()::resolve);
     BatchScript script = new BatchScript(bytesOf(typed, file.orElse(null)));
     SlurmOptions given = typed.over(script.directives(syntax, this::warn));
-    var failure = SNAKEMAKE_FAILURE.matcher(new String(script.bytes(), UTF_8));
-    // A second attempt only tells Snakemake that the first was lost.
-    String onRepeat =
-        failure.find() ? "((ALLOT_ATTEMPT == 1)) || { " + failure.group() + "; exit 1; }\n" : "";
-    boolean requeues = survivesARestart(script) || !onRepeat.isEmpty();
     SlurmOptions options =
         given.over(
             List.of(
-                new SlurmOptions.Setting(requeues ? "requeue" : "no-requeue", ""),
+                new SlurmOptions.Setting(survivesARestart(script) ? "requeue" : "no-requeue", ""),
                 new SlurmOptions.Setting("input", "/dev/null"),
                 new SlurmOptions.Setting(
                     "output", given.has("array") ? "slurm-%A_%a.out" : "slurm-%j.out")));
@@ -79,8 +72,7 @@ public final class Sbatch implements SlurmProgram {
     var job = new SlurmSubmission(options, name, caller, this::warn);
     file.ifPresent(path -> job.tag(SlurmTag.COMMAND, path.normalize()));
     String code =
-        onRepeat
-            + "command -p cat >\"$allot_script\" || exit\n"
+        "command -p cat >\"$allot_script\" || exit\n"
             + JobShell.redirectionsOfScript(options)
             + "exec %d>&2\n".formatted(SlurmSubmission.KILL_NOTE_FD)
             + JobShell.input(options)
