@@ -148,7 +148,7 @@ final class Prices {
       double given = tenants.givenSlots();
       double slowed = Math.max(0, tenants.slots() - given);
       if (tenants.lane() == bid.lane()) {
-        if ((queue.first && tenants.widest() < width) || order.unsticks(queue)) {
+        if (queue.first && tenants.widest() < width) {
           supply += given;
         } else if (!bid.guaranteed() && slowed >= need) {
           // Where its own tasks are slowed, a lane gains by their speed and not by more of them.
