@@ -52,7 +52,8 @@ def save(transport: Transport, path: Path, files: bool, skip_lost: bool) -> None
         raise ValueError(f"{path} is not a plain file or a folder")
     elif not files and _has_objects(path):
         raise ValueError(
-            f"{path} may have the last copy of tasks' files, so save a backup without them elsewhere"
+            f"{path} may have the last copy of tasks' files,"
+            " so save a backup without them elsewhere"
         )
     with _draft(path) as file, closing(_Earlier(last)) as earlier:
         manifest = _write(transport, file, path.parent, folder, earlier, files, skip_lost)

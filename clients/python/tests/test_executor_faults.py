@@ -8,7 +8,7 @@ import tempfile
 import threading
 import time
 import unittest
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -204,21 +204,32 @@ class ExecutorFaultsTest(PoolTestCase):
         ):
             self.assertIs(self.executor().submit(abs, 1).exception(PATIENCE_S), gone)
 
-    @unittest.expectedFailure  # caller-9: it is sent again as a new task, and its job is sealed.
-    @without_file_store()
-    def test_a_call_whose_value_is_lost_runs_again_though_its_job_has_a_follower(self) -> None:
-        executor, output = self.executor(), self.client.output
+    def assert_a_lost_value_comes_again(
+        self, request: TaskRequest, send: Callable[[TaskRequest], object]
+    ) -> None:
+        executor, output = self.executor(request), self.client.output
+        follower = TaskRequest("batch", ["true"], job=f"to-{executor.job}", after=[executor.job])
 
         def lose_once(*arguments: Any) -> bytes:
-            if self.client.jobs("batch", "report"):
+            if self.client.jobs("batch", follower.job):
                 return output(*arguments)
-            self.client.run(TaskRequest("batch", ["true"], job="report", after=[executor.job]))
+            send(follower)
             raise AllotError("output_lost", "its peer has died")
 
         with mock.patch.object(self.client, "output", lose_once):
             future = executor.submit(os.urandom, 20_000)
             executor.seal()
             self.assertEqual(len(future.result(PATIENCE_S)), 20_000)
+
+    @without_file_store()
+    def test_a_call_whose_value_is_lost_runs_again_though_its_job_has_a_follower(self) -> None:
+        request = TaskRequest("batch")
+        self.assert_a_lost_value_comes_again(request, lambda task: self.client.submit([task]))
+
+    @unittest.expectedFailure  # caller-9: such a job closes early, and its follower seals it.
+    @without_file_store()
+    def test_so_does_one_with_a_working_folder(self) -> None:
+        self.assert_a_lost_value_comes_again(TaskRequest("batch", cwd="/"), self.client.run)
 
     @without_file_store()
     def test_a_call_that_cannot_run_again_has_its_value_in_the_shared_folder(self) -> None:
