@@ -2,7 +2,7 @@
 
 Each file tells of one cause: who found it, how it showed, why, what was done, and which test shows it. The bugs that are still open are listed below, and users find them among the [known issues](../../docs/known-issues.md).
 
-To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. `Q1` to `Q100` do so for 0.9.0. Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. Two testers each used `ledger-1` to `ledger-3`, and the later one's finds are about clocks and revisions. Later testers used some names again, so their ids say "of 0.9.0". All testers were models.
+To find a bug, search this folder for its id. `K1` to `K92` number what was already known or suspected at 0.5.0, and `N1` to `N110` at 0.7.0. `Q1` to `Q100` do so for 0.9.0, and have [a table](../known-bugs-of-0.9.md). Ids such as `history-10` name a tester's part and the find's number in it, and those that begin with `recheck-` come from attempts to break the mends. Two testers each used `ledger-1` to `ledger-3`, and the later one's finds are about clocks and revisions. Later testers used some names again, so their ids say "of 0.9.0". All testers were models.
 
 ## Open, with a test
 
@@ -15,6 +15,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | steward-9 of 0.9.0, in part | [A cancel under a full cap gives no SIGTERM.](cancel-during-a-restart-gave-no-sigterm.md) | `KeptRunsStoriesTest` |
 | warden-6, in part | [A killed peer's sweep blocks files.](restart-in-a-sweep-blocked-files.md) | `SweepFaultsTest` |
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
+| Q6 | [A long write to an appended file is torn.](../trying-order-and-output-files.md) | `OutputFilesTest` |
+| Q42 | [Plain `snakemake --cluster` waits for a lost job.](snakemake-waits-for-a-lost-job.md) | `test_tools.py` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
 | Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds above its folder](a-child-missed-the-programs-files.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
 | Q22, Q62 | [Job ids outgrow 32 bits, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `KernelLimitsTest` |
@@ -69,6 +71,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | Q23, in part | [A cancel that a proxy holds up, and that nobody repeats, ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
+| Q5, Q43 | A job from before level 7 can lack its list of files, or wait for one that waits for it. | No running code can write such rows, and the pinned disks have none. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |
@@ -79,9 +82,10 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | N30, N33, N35 to N39 | Workers hold the pool key, and isolation has [limits](limits-of-isolation.md). | The manual states them, and lifting them takes new features. |
 | N9, N83, N103 | [Limits of copies and of returning allowance](waits-of-membership-that-stay.md) | That entry has the reasons. |
 | | A stolen worker can load the stable peers, and draw its lane's tasks. | No option states a bound that a test could hold it to. |
-| | What waits for an upgrade's finish, and the limits of jobs that 0.6.0 stored | The first ends with the finish, and the second needs that release's own programs. |
+| | What waits for an upgrade's finish, and the limits of jobs that 0.6.0 stored | The first is mended at level 8, and level 7 must go on as 0.9.0 does. The second needs that release's own programs. |
+| | A surge's first comers leave an idle pool unfilled for seconds. | It is [the price of their shares](../surges.md), and plain stories require the hold. |
 | | A slot idles after a command, a keyless job stays `incomplete`, and a folder of backups only grows. | They are on purpose. `MachineEndTest` requires the first. |
-| | Plain `snakemake --cluster` waits for a lost job, and Snakemake hears late of an array. | The wait is Snakemake's own. |
+| | Snakemake hears late of an array. | It needs Snakemake 9, which the trials do not install. |
 | | Ranks under Landlock alone, `noexec` on every folder, and a container's unknown entry point | Each needs a host that is set up so. |
 | Q41 | [SIGTERM while the JVM starts](../trying-the-operators-last-bugs.md) | None of our code runs yet. |
 | | Missed targets of speed | They are measured by the benchmarks that the known issues name. |

@@ -24,4 +24,4 @@ We then read the message of every expected failure that runs on real processes o
 | `test_open_bugs.py` | Any error of `allot submit` counted as the task's failure. | It reads the task's state. |
 | `test_silent_differences.py` | `PYTHONHASHSEED` was unset. | One test is skipped if it is set. |
 
-The simulator's expected failures repeat exactly, so only a change of the code can turn one.
+A sixth [began to fail for another reason](a-follower-keeps-a-lost-value-from-coming-again.md) when its bug was mended. The simulator's expected failures repeat exactly, so only a change of the code can turn one.
