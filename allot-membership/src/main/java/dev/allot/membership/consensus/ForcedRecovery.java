@@ -191,7 +191,7 @@ public final class ForcedRecovery {
     for (Present present : byDisk.values()) {
       Member peer = present.peer();
       if (!present.admitted()) {
-        List<PeerId> ended = base.roster().livesOf(peer).stream().map(Member::id).toList();
+        List<PeerId> ended = base.roster().incumbents(peer).stream().map(Member::id).toList();
         draft.admit(new Application(peer, base.epoch(), ended, List.of(), false));
       }
       if (present.refoundClockMs() != null || self.disk().justRefounded()) {

@@ -234,6 +234,8 @@ public final class ViewDraft {
   public void admit(Application application) {
     Member newcomer = inPlaceOfLaterDisk(application.member());
     List<Member> lives = base.roster().livesOf(newcomer);
+    // One whose address another has since taken is dead, and must not get a vote.
+    List<Member> mustKnow = newcomer.workerOnly() ? lives : base.roster().incumbents(newcomer);
     // An earlier applicant may have replaced some of them.
     List<Member> replaced =
         lives.stream()
@@ -244,7 +246,7 @@ public final class ViewDraft {
     if (base.member(newcomer.id()) == null
         && newcomer.release().speaks(levelAfter(base))
         && !base.mayHaveRemoved(newcomer.id(), application.sinceEpoch())
-        && lives.stream().allMatch(life -> application.knowsOf(life.id()))
+        && mustKnow.stream().allMatch(other -> application.knowsOf(other.id()))
         && replaced.stream().allMatch(life -> hasEnded(life, application))
         && !disksTaken.contains(newcomer.disk())
         && !nodesTaken.contains(newcomer.node())

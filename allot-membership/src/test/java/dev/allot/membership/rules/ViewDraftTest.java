@@ -47,6 +47,16 @@ class ViewDraftTest {
     assertThat(view.gone()).isEmpty();
   }
 
+  @Test
+  void aLateApplicationFromAnAddressThatAnotherHasTakenIsRefused() {
+    Application late = afterEnded(member(4, 4, 4, 9));
+    change(draft -> draft.admit(afterEnded(member(5, 5, 5, 9))));
+
+    change(draft -> draft.admit(late));
+
+    assertThat(view.voters()).map(Member::id).contains(new PeerId(5)).doesNotContain(new PeerId(4));
+  }
+
   /** If it still runs and hears that it was drained, it tells its operator to wipe its disk. */
   @ParameterizedTest
   @EnumSource
