@@ -58,6 +58,6 @@ A missed fence strands tasks. So each shard tells the simulator which claims it 
 ## What still grows
 
 - **A shard opened in one step,** which took 25 to 46 ms for 5,600 claims in the simulator. [That has since been mended.](bugs/a-shard-opened-in-one-step.md)
-- **A decree is one step,** however many members it changes. With 10,000 workers, a restart of all or their vanishing cost a stable peer up to 140 ms, and drafting the restart over 200 ms. Those runs were before 11cc7d8cb.
+- **A decree is one step,** however many members it changes. With 10,000 workers, a restart of all or their vanishing cost a stable peer up to 140 ms, and drafting the restart over 200 ms. Those runs were before 11cc7d8cb. With 4,000, the longest turn was then still 57 ms, most of it in patching rosters. So a restart is now asked of 1,000 members in each view, which was not timed. A stop of the pool and a cancel stay whole, as a part of either could cross another request.
 - **Each tick looks at every run of a busy lane.** That is the largest part of the simulator's long turns, but 1.4% of a real protocol thread with 10,000 workers.
 - **Every worker is briefed** when a stable peer is passed over, as its owners and its home may have changed, and at each change of the configuration.

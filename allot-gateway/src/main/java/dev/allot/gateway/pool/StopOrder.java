@@ -1,5 +1,7 @@
 package dev.allot.gateway.pool;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.Peers;
@@ -11,6 +13,7 @@ import dev.allot.view.PlannedStop.Kind;
 import dev.allot.view.ReplicaSet;
 import dev.allot.view.StopAmendment;
 import dev.allot.view.View;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class StopOrder {
   private static final String TO_END_A_DRAIN =
       "To call the drain off, restart that process on its machine, as by `systemctl restart allot`";
+
+  /** Every stable peer installs a view in one step, which grows with the members that change. */
+  private static final int RESTARTS_IN_A_VIEW = 1_000;
 
   private final long epoch;
   private final Set<String> disks;
@@ -51,6 +57,15 @@ final class StopOrder {
             .toList();
     if (left.isEmpty()) {
       return null;
+    }
+    if (terms != null && terms.kind() == Kind.RESTART && left.size() > RESTARTS_IN_A_VIEW) {
+      List<PeerId> stableFirst =
+          left.stream()
+              .sorted(Comparator.comparing(id -> requireNonNull(view.member(id)).workerOnly()))
+              .limit(RESTARTS_IN_A_VIEW)
+              .toList();
+      AuditStamp ofPart = stamp.plus((left.size() - 1) / RESTARTS_IN_A_VIEW);
+      return new StopAmendment.AskLeave(epoch, stableFirst, terms, ofPart);
     }
     return terms == null
         ? new StopAmendment.CancelLeave(epoch, left, stamp)

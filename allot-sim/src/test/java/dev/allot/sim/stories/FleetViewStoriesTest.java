@@ -22,12 +22,15 @@ import dev.allot.task.WorkerMessage;
 import dev.allot.testkit.Machine;
 import dev.allot.testkit.Observer;
 import dev.allot.testkit.StepMeter;
+import dev.allot.view.AgreedView;
 import dev.allot.view.PoolConfig;
 import dev.allot.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -61,6 +64,28 @@ class FleetViewStoriesTest {
     assertThat(IntStream.range(2, times.size()).mapToObj(n -> times.get(n) - times.get(n - 1)))
         .hasSizeGreaterThan(4)
         .allMatch(gapMs -> gapMs >= 100);
+  }
+
+  @Test
+  @Tag("sweep")
+  void aRestartOfAllIsAskedAThousandAtATime() {
+    Stage stage = poolOf(1_100, 1);
+    Set<Integer> asked = new TreeSet<>();
+    stage.world.watch(
+        new Observer() {
+          @Override
+          public void fact(Machine machine, PeerId peer, Record fact) {
+            if (fact instanceof ViewInstalled(AgreedView view)) {
+              asked.add(view.roster().withStops().size());
+            }
+          }
+        });
+    StopRequest all = StopRequest.ALL.withPercent(1);
+
+    Stops stops = stage.call((api, reply) -> api.planStops(StopRequest.Action.RESTART, all, reply));
+
+    assertThat(stops.stops()).hasSize(1_104);
+    assertThat(asked).contains(1_000);
   }
 
   @Test
