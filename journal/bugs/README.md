@@ -63,15 +63,15 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 
 | Id | What | Why there is no test |
 | --- | --- | --- |
-| warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. |
+| warden-8, in part | [A restart waits for the file store.](restart-waited-for-the-file-store.md) | The simulated runner keeps a brief run, and has no copies of output. `GangStoriesTest` has the wait for a task on several machines. |
 | vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | It needs a client of 0.9.0. |
-| | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | They are known only by reading. |
+| | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | The first is that word's meaning in `openapi.yaml`, which clients rely on. The second is the time for which a link must outlast a cut, and nothing tells the two cases apart sooner. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
 | Q23, in part | [A cancel that a proxy holds up, and that nobody repeats, ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
-| Q5, Q43 | A job from before level 7 can lack its list of files, or wait for one that waits for it. | No running code can write such rows, and the pinned disks have none. |
+| Q5, Q43 | A job from before level 7 can lack its list of files, or wait for one that waits for it. | No running code can write such rows. |
 | levels-3, in part | [A keyless job that 0.7.0 has imported stays incomplete.](old-keyless-job-stays-incomplete.md) | That import dropped what a fix would need. |
 | steward-2, in part | [An item from before the upgrade's finish lacks its zeros.](padded-items-lose-their-zeros.md) | Followers that were written for 0.7.0 need the opposite. |
 | N29 | A single task of 0.5.0 is added again if it is resent. | It was not reproduced. |

@@ -14,7 +14,7 @@
 
 ## The others
 
-We then read the message of every expected failure that runs on real processes or real time: 11 in Python, 2 of the Slurm trials and 13 in Java. Each failed for its stated reason. Five could have passed by chance, though none was seen to.
+We then read the message of every expected failure that runs on real processes or real time: 11 in Python, 2 of the Slurm trials and 13 in Java. Each failed for its stated reason, on four crowded cores and again on one. Five could have passed by chance, though none was seen to.
 
 | Test | What it rested on | Now |
 | --- | --- | --- |
