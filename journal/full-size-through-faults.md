@@ -59,3 +59,7 @@ Two suspects were cleared:
 ## Our mistake
 
 The SIGTERM was not planned. The command that started the stable peers left a pipe open, so it ran into its time limit, and that ended them. It cost the ten healthy minutes from the surge. It showed that such peers wait out their whole grace period of 60 s, and that the pool then comes back by itself.
+
+## A second question
+
+That roll restarted one build. Does a pool of 0.9.0 roll to this code at the same size, under load and with its long tasks kept? And do the mends of the first two findings hold there?
