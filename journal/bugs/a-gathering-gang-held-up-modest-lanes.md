@@ -10,7 +10,7 @@
 
 **Test.** `GangStoriesTest.aLaneWithinItsShareStartsWhileThePoolIsGathered` was an expected failure. `suchALaneCannotKeepItWaitingForEver` guards the other side.
 
-**That last generation can be long,** and nothing passed meanwhile. From level 8 the gang's bid says when the last of its peers should be clear. Brief tasks of any lane pass if they should end in half that time, and so do a modest lane's longer ones. An untimed task is risked while a quarter of the gang's wait so far still lies ahead. That bar rises, so ever new sizes of task cannot starve it, as they once [starved a wide task](backfill-starved-a-wide-task.md). The tests are `suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay`, which was an expected failure, and `norCanItsTasksThatNobodyHasTimed`.
+**That last generation can be long,** and nothing passed meanwhile. From level 8 the gang's bid says when the last of its peers should be clear. A modest lane's tasks pass if they should end in half that time. Borrowers' brief tasks did too, [which was a bug](long-tasks-passed-for-brief.md). An untimed task is risked while a quarter of the gang's wait so far still lies ahead. That bar rises, so ever new sizes of task cannot starve it, as they once [starved a wide task](backfill-starved-a-wide-task.md). The tests are `suchALaneStillStartsWhileItsOwnLongTaskIsInTheWay`, which was an expected failure, and `norCanItsTasksThatNobodyHasTimed`.
 
 **Still open.** Late in a long wait, untimed and long tasks are held up (`soItDoesIfThatTaskCameLateInALongWait`). Some such hold cannot be avoided: a lane that always has one task running would keep a task on every machine out for ever.
 

@@ -63,19 +63,24 @@ public record Occupancy(
           !bid.shape().exclusive()
               && (!other.guaranteed()
                   || (other.width() <= spareSlots && other.shape().devices().isEmpty()));
-      long lengthMs = other.usualMs();
-      long gangWaitsMs = requireNonNullElse(bid.clearsInMs(), 0L);
       return isFor(other)
           || (leavesSlots
               && limitMb <= spareMb
               && (bid.standsBy() || bid.shape().isGang() || (other.owed() && clearsInMs != 0)))
-          || (backfills
-              && lengthMs > 0
-              && lengthMs < BACKFILLS_MS
-              && 2 * lengthMs < Math.max(clearsInMs, gangWaitsMs))
-          || (other.modest()
-              && !other.shape().isGang()
-              && Math.max(2.0 * lengthMs, RISKED_PART * bid.gatheringMs()) < gangWaitsMs);
+          || endsInTime(other);
+    }
+
+    /** A lane's usual length may be that of its last job, so a gang trusts only modest ones. */
+    private boolean endsInTime(Bid other) {
+      long lengthMs = other.usualMs();
+      boolean brief = backfills && lengthMs > 0 && lengthMs < BACKFILLS_MS;
+      if (!bid.shape().isGang()) {
+        return brief && 2 * lengthMs < clearsInMs;
+      }
+      long waitsMs = Math.max(clearsInMs, requireNonNullElse(bid.clearsInMs(), 0L));
+      return other.modest()
+          && !other.shape().isGang()
+          && Math.max(2.0 * lengthMs, brief ? 0 : RISKED_PART * bid.gatheringMs()) < waitsMs;
     }
 
     /** Whether such a task takes nothing that the bid needs. */

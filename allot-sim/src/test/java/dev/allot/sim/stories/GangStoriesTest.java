@@ -489,6 +489,20 @@ class GangStoriesTest {
   }
 
   @Test
+  void aBorrowerWhoseLastJobWasBriefDoesNotPassIt() {
+    stage.submit(100, sleep("b", 100));
+    stage.world.runForMs(10_000);
+    stage.submit(1, sleep("c", 60_000).toBuilder().suspend(false).build());
+    stage.world.runForMs(20_000);
+    String id = submit(gang("a", 12, 1_000).exclusive(true));
+    stage.world.runForMs(5_000);
+    stage.submit(100, sleep("b", 600_000));
+    stage.world.runForMs(40_000);
+
+    assertThat(stage.task(id).state()).isEqualTo(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void norCanItsTasksThatNobodyHasTimed() {
     stage.submit(1, sleep("c", 100_000).toBuilder().suspend(false).build());
     stage.world.runForMs(1_000);

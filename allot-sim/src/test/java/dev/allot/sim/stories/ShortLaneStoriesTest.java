@@ -64,6 +64,21 @@ class ShortLaneStoriesTest {
   }
 
   @Test
+  void aSiblingWhoseLastJobWasBriefKeepsToItsDueWhileAWideTaskWaits() {
+    Stage stage = capped(8, Map.of("long", lane(1), "wide", lane(6), "web", lane(1)));
+    stage.submit(40, sleep("g/web", 100));
+    stage.world.runForMs(10_000);
+    stage.submit(1, sleep("g/long", 15_000, 0, 3));
+    stage.world.runForMs(2_000);
+    List<String> wide = stage.submit(1, sleep("g/wide", 1_000, 0, 6));
+    stage.world.runForMs(2_000);
+    stage.submit(20, sleep("g/web", 600_000));
+    stage.world.runForMs(15_000);
+
+    assertThat(stage.states(wide)).containsOnly(Task.State.SUCCEEDED);
+  }
+
+  @Test
   void longTasksOfEverNewSizesDoNotKeepAWideOneFromTheirCap() {
     Stage stage = capped(4, Map.of("a", lane(1), "b", lane(1), "c", lane(1), "wide", lane(9)));
     for (int size = 1; size <= 30; size++) {
