@@ -36,7 +36,7 @@ The others are not ended while the first stores files in a sound store. That tim
 
 ## Tests
 
-`PhaseStoriesTest` has five states by seven events, for a task on one machine and for each member of one on two. `PhaseTest` has four phases by five orders on real processes. The simulated runner used to give a result for a command that ignored SIGTERM and then ended by itself, where the real one gives none. It now agrees.
+`PhaseStoriesTest` has five states by ten events, for a task on one machine and for each member of one on two. `PhaseTest` has four phases by up to seven orders on real processes, and three phases for a rank on a further machine. The real runner's crashes are in `KeptRunTest`. The rows for a time limit, a restart, the owner's crash, a cut, a limit of memory and that rank came later, and showed no bug. The simulated runner used to give a result for a command that ignored SIGTERM and then ended by itself, where the real one gives none. It now agrees.
 
 The stories' first form evicted nothing, since a lane is evicted only while it borrows and keeps 90% of its due. The rows that demand a second attempt showed that.
 

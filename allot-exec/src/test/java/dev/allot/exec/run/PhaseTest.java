@@ -15,10 +15,17 @@ import dev.allot.exec.RunnerCase;
 import dev.allot.exec.TestRunner;
 import dev.allot.exec.config.FileSupply;
 import dev.allot.exec.entry.EnteredCommand;
+import dev.allot.exec.entry.FarRank;
 import dev.allot.exec.entry.RankControl;
 import dev.allot.exec.entry.Visitor;
+import dev.allot.exec.host.Folders;
+import dev.allot.exec.limit.Cgroup;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +41,9 @@ class PhaseTest extends RunnerCase {
     KILL,
     ABANDON,
     FREEZE,
+    /** The lease runs out, and is renewed. */
+    CUT,
+    LIMIT_OF_MEMORY,
     OUTAGE_OF_THE_STORE
   }
 
@@ -48,48 +58,46 @@ class PhaseTest extends RunnerCase {
     "PREPARING, KILL,                137, true,",
     "PREPARING, ABANDON,             137, true,",
     "PREPARING, FREEZE,              0,   false, set",
+    "PREPARING, CUT,                 0,   false, set",
     "RUNNING,   TERMINATE,           0,   true,  set",
     "RUNNING,   KILL,                137, true,",
     "RUNNING,   ABANDON,             137, true,",
     "RUNNING,   FREEZE,              0,   false, set",
+    "RUNNING,   CUT,                 0,   false, set",
+    "RUNNING,   LIMIT_OF_MEMORY,     137, false,",
     "RUNNING,   OUTAGE_OF_THE_STORE, 0,   false, set",
     "STOPPING,  TERMINATE,           0,   true,  set",
     "STOPPING,  KILL,                137, true,",
     "STOPPING,  ABANDON,             137, true,",
     "STOPPING,  FREEZE,              0,   true,  set",
+    "STOPPING,  CUT,                 0,   true,  set",
+    "STOPPING,  LIMIT_OF_MEMORY,     137, true,",
     "STOPPING,  OUTAGE_OF_THE_STORE, 0,   true,  set",
     "ENDED,     TERMINATE,           0,   false, set",
     "ENDED,     KILL,                0,   false, set",
     "ENDED,     ABANDON,             126, true,",
     "ENDED,     FREEZE,              0,   false, set",
+    "ENDED,     CUT,                 0,   false, set",
     "ENDED,     OUTAGE_OF_THE_STORE, 0,   false, set",
   })
   void onlyAnOrderThatFindsProcessesVoidsTheirWork(
       Runner.Phase phase, Order order, int code, boolean killed, @Nullable String files)
       throws Exception {
     String script =
-        "trap 'echo term' TERM; trap 'exit 0' USR1; echo ready; while :; do sleep 0.01; done 2>&-";
+        "trap 'echo term' TERM; trap 'exit 0' USR1; trap 'tail /dev/zero' USR2; echo ready; while :; do sleep 0.01; done 2>&-";
     TestRunner.Started task =
         peer.start(
             TestRunner.shell("a", script).toBuilder()
                 .inputFrom(List.of(JobInput.of("earlier")))
                 .collect(List.of("*"))
+                .memoryMb(64)
                 .build());
     Runner.Run run = task.run();
     var vacated = new CompletableFuture<Boolean>();
     run.whenVacated(() -> vacated.complete(true));
     advance(task, Runner.Phase.PREPARING, phase);
 
-    switch (order) {
-      case TERMINATE -> run.terminate();
-      case KILL -> run.kill();
-      case ABANDON -> run.abandon();
-      case FREEZE -> {
-        run.freeze();
-        run.thaw();
-      }
-      case OUTAGE_OF_THE_STORE -> store.reachable = false;
-    }
+    give(order, run);
     if (files != null) {
       if (order == Order.TERMINATE && phase == Runner.Phase.RUNNING) {
         await(() -> peer.printed(task).contains("term"));
@@ -106,6 +114,99 @@ class PhaseTest extends RunnerCase {
     assertThat(run.collected()).isEqualTo(files);
     assertThat(run.phase()).isEqualTo(Runner.Phase.ENDED);
     assertThat(vacated.isDone()).isEqualTo(order == Order.OUTAGE_OF_THE_STORE);
+  }
+
+  private void give(Order order, Runner.Run run) throws Exception {
+    switch (order) {
+      case TERMINATE -> run.terminate();
+      case KILL -> run.kill();
+      case ABANDON -> run.abandon();
+      case FREEZE -> {
+        run.freeze();
+        run.thaw();
+      }
+      case CUT -> {
+        assumeCgroup(Cgroup.UNIFIED);
+        peer.runner.renewLease(0);
+        Thread.sleep(100);
+        peer.runner.renewLease(TimeUnit.MINUTES.toMicros(10));
+      }
+      case LIMIT_OF_MEMORY -> {
+        assumeCgroup("memory");
+        run.signal(new TaskSignal("USR2", null));
+      }
+      case OUTAGE_OF_THE_STORE -> store.reachable = false;
+    }
+  }
+
+  /** A further machine has no command of its own, and only an order or a limit ends it. */
+  @ParameterizedTest
+  @CsvSource({
+    "PREPARING, TERMINATE,",
+    "PREPARING, KILL,",
+    "PREPARING, ABANDON,",
+    "PREPARING, FREEZE,              true",
+    "PREPARING, CUT,                 true",
+    "RUNNING,   TERMINATE,           true",
+    "RUNNING,   KILL,                false",
+    "RUNNING,   ABANDON,             false",
+    "RUNNING,   FREEZE,              true",
+    "RUNNING,   CUT,                 true",
+    "RUNNING,   OUTAGE_OF_THE_STORE, true",
+    "STOPPING,  TERMINATE,           true",
+    "STOPPING,  KILL,                false",
+    "STOPPING,  ABANDON,             false",
+    "STOPPING,  FREEZE,              true",
+    "STOPPING,  CUT,                 true",
+    "STOPPING,  OUTAGE_OF_THE_STORE, true",
+  })
+  void aRankOnAFurtherMachineLosesItsWorkOnlyToAKill(
+      Runner.Phase phase, Order order, @Nullable Boolean saves) throws Exception {
+    var mate = new Crew.Mate("here", new Address("here", 1), 1, "ticket");
+    TaskRequest request =
+        TestRunner.shell("a", "false").toBuilder()
+            .inputFrom(List.of(JobInput.of("earlier")))
+            .build();
+    TestRunner.Started member =
+        peer.start(TestRunner.launch(request, null).among(new Crew(1, List.of(mate, mate))));
+    Runner.Run run = member.run();
+    await(() -> store.fetching);
+    if (phase == Runner.Phase.PREPARING) {
+      give(order, run);
+    }
+    if (saves != null) {
+      store.fetched.complete(0L);
+      await(() -> run.phase() == Runner.Phase.RUNNING);
+      Path work = Folders.create(folder.resolve("work"), "rwxrwxrwx");
+      String script =
+          "trap 'echo term' TERM; echo ready; until [ -e $1/go ]; do sleep 0.01; done 2>&-; echo saved";
+      List<String> words = TestRunner.shell("a", script, work).command();
+      var rank = new Visitor();
+      assertThat(
+              peer.runner.enter(
+                  "ticket",
+                  new FarRank(words, Map.of("PATH", "/usr/bin:/bin"), false, "/first", ""),
+                  rank))
+          .isNotNull();
+      rank.awaitOutput("ready");
+      if (phase == Runner.Phase.STOPPING) {
+        run.terminate();
+        rank.awaitOutput("term");
+      }
+      if (phase != Runner.Phase.PREPARING) {
+        give(order, run);
+      }
+      if (saves) {
+        rank.awaitOutput(order == Order.TERMINATE ? "term" : "ready");
+        Files.createFile(work.resolve("go"));
+        assertThat(rank.end.join().out()).endsWith("saved\n");
+        run.terminate();
+      }
+      assertThat(rank.end.join().code() == 0).isEqualTo(saves);
+    }
+
+    assertThat(member.exit().join().killed()).isTrue();
+    assertThat(store.collecting).isFalse();
   }
 
   private void advance(TestRunner.Started task, Runner.Phase from, Runner.Phase to)

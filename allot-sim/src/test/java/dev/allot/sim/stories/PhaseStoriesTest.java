@@ -2,13 +2,17 @@ package dev.allot.sim.stories;
 
 import static dev.allot.sim.stories.Stage.lane;
 import static dev.allot.sim.stories.Stage.peers;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.Reply;
+import dev.allot.api.StopRequest;
+import dev.allot.api.Stops;
 import dev.allot.api.Task;
 import dev.allot.api.TaskRequest;
 import dev.allot.env.Crew;
 import dev.allot.sim.pool.SimulatedHost;
+import dev.allot.task.TaskId;
 import dev.allot.testkit.Commands;
 import dev.allot.testkit.Fabric;
 import dev.allot.workload.format.Workload;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,9 +51,12 @@ class PhaseStoriesTest {
     NONE,
     CANCEL,
     EVICTION,
-
+    /** Its time limit falls due 10 s later, unless it has already. */
+    LIMIT,
     DRAIN,
+    RESTART,
     CRASH,
+    CRASH_OF_THE_OWNER,
     CUT,
     OUTAGE_OF_THE_STORE
   }
@@ -87,11 +95,11 @@ class PhaseStoriesTest {
   @ParameterizedTest
   @MethodSource("table")
   void itGetsOneResultAndRunsAgainOnlyForACause(When when, Event event, Where where) {
-    String id = reach(when, where);
+    String id = reach(when, where, event == Event.LIMIT ? Long.valueOf(80_000) : null);
     SimulatedHost host = hostOf(id, where);
 
     switch (event) {
-      case NONE -> {}
+      case NONE, LIMIT -> {}
       case CANCEL ->
           stage
               .pool
@@ -107,6 +115,16 @@ class PhaseStoriesTest {
         host.machine().crash();
         stage.world.runForMs(1_000);
         stage.pool.start(host);
+      }
+      case RESTART ->
+          stage.<Stops>call(
+              (api, reply) ->
+                  api.planStops(StopRequest.Action.RESTART, StopRequest.of(host.name()), reply));
+      case CRASH_OF_THE_OWNER -> {
+        SimulatedHost owner = stage.replicas(requireNonNull(TaskId.parse(id)).shard()).getFirst();
+        owner.machine().crash();
+        stage.world.runForMs(10_000);
+        stage.pool.start(owner);
       }
       case CUT -> {
         Fabric.Split split = stage.world.network().split(List.of(host.machine()));
@@ -126,8 +144,19 @@ class PhaseStoriesTest {
         .isEqualTo(
             event == Event.CANCEL
                 ? Task.State.CANCELLED
-                : when == When.STOPPING ? Task.State.FAILED : Task.State.SUCCEEDED);
+                : when == When.STOPPING || (event == Event.LIMIT && !hasFinished(when))
+                    ? Task.State.FAILED
+                    : Task.State.SUCCEEDED);
     assertThat(task.attempts()).isEqualTo(runsAgain(when, event, where) ? 2 : 1);
+    if (event != Event.DRAIN && event != Event.EVICTION) {
+      List<String> next = stage.submit(2, command("a", "sleep", "60").build());
+      stage.world.runForMs(30_000);
+      assertThat(stage.states(next)).as("all its room is free").containsOnly(Task.State.RUNNING);
+    }
+  }
+
+  private static boolean hasFinished(When when) {
+    return when == When.STORING || when == When.VACATED;
   }
 
   private static boolean runsAgain(When when, Event event, Where where) {
@@ -209,6 +238,10 @@ class PhaseStoriesTest {
   }
 
   private String reach(When when, Where where) {
+    return reach(when, where, null);
+  }
+
+  private String reach(When when, Where where, @Nullable Long limitMs) {
     onWorkers(
         commands -> {
           commands.launchWorkMicros = when == When.PREPARING ? 220_000_000 : 0;
@@ -222,6 +255,9 @@ class PhaseStoriesTest {
           case STORING, VACATED -> command("a", "sleep", "65");
         };
     task.collect(List.of("*")).preemptible(true);
+    if (limitMs != null && when != When.STOPPING) {
+      task.timeLimitMs(limitMs);
+    }
 
     String id = stage.submit(1, task.machines(where == Where.ALONE ? null : 2).build()).getFirst();
     stage.world.runForMs(70_000);
