@@ -22,6 +22,19 @@ A drain [hands over](bugs/drain-left-earlier-attempts-behind.md) all else that i
 
 It needs level 8, as a stable peer of 0.9.0 knows no such call.
 
+## What a tester broke
+
+A model tester of the copies found four faults of the first version, none of them released.
+
+| Id | What | Fix |
+| --- | --- | --- |
+| copies-1 | A backup took a drained worker's output for dropped while its holder was down, and succeeded. | Nothing counts as dropped while a stable peer is missing that went after the task was sent. A reader now asks suspect ones too. |
+| copies-2 | An attempt that was lost with a stopping worker is dated by its grant, so its copy was never found. | The holder keeps an attempt that may give no result under both dates, which takes twice the room. |
+| copies-3 | A draining holder could hand a copy to the peer that had the first. | That peer declines, and the next is asked. |
+| copies-4 | A holder that was short of room deleted a good copy that came again, and then declined it. | It first looks whether it has the copy, and then for room. |
+
+`SecondCopiesTest` has the last three, and `test_backup_files.py` the first.
+
 ## What it costs
 
 Nothing, for output that a result holds or the store takes. Three stable peers and a worker of eight slots shared three cores, with no store. Each figure is the last of several rounds in one pool.
@@ -38,6 +51,6 @@ So a large pool whose tasks print much should have a store, to which workers wit
 - The budget is a bound on time too. 5,500 results of 9 KB a second would turn over the copies of nine stable peers in under two minutes, as each counts for 16 KiB. The first copy stays as long as before.
 - Nothing is copied while an attempt runs.
 - A copy is not synced, and is not made again if its holder is lost.
-- Until its peer drains, an attempt that was lost has no second copy that can be found, as no start of its worker's is on record. Nor has a stable peer's short output of an earlier attempt, as that would add two files to each eviction.
+- Until its peer drains, an attempt that a crash ended has no second copy. Nor has a stable peer's short output of an earlier attempt, as that would add two files to each eviction.
 
 **Tests.** In `test_stored_output.py`, `test_output_from_an_outage_outlasts_its_peers_disk` was expected to fail, and now passes. `test_backup_files.py` drains a worker and then the holder of its copy. `SecondCopiesTest` has the holder's side. We also killed and wiped a worker that had joined by token, with no store and with one that was away. All 12 outputs, of 22 MB together, read as before.

@@ -122,6 +122,11 @@ class BackupFilesTest(unittest.TestCase):
         )
         pool.run(TaskRequest("a", ["true"], needs=[label]))
 
+    def holder_of(self, task: str) -> subprocess.Popen[bytes]:
+        copy = next(self.folder.glob(f"data/*/tasks/held-output/*/{task}_*"))
+        data = str(copy.parents[3].relative_to(self.folder))
+        return next(peer for peer in self.peers if data in cast(list[str], peer.args))
+
     def client(self) -> Client:
         return Client(self.environment["ALLOT_URL"].split(","), self.environment["ALLOT_TOKEN"])
 
@@ -399,14 +404,7 @@ class BackupFilesTest(unittest.TestCase):
         printed = self.allot("logs", task.id)
         self.allot("drain", addresses[0])
         self.peers[-1].wait(120)
-        copy = next(self.folder.glob(f"data/*/tasks/held-output/*/{task.id}_*.2.out"))
-        holder = next(
-            peer
-            for peer in self.peers
-            if any(
-                self.folder / str(word) == copy.parents[3] for word in cast(list[str], peer.args)
-            )
-        )
+        holder = self.holder_of(task.id)
         self.start_worker(pool, free_addresses(2), stable=True)
         arguments = cast(list[str], holder.args)
         self.allot("drain", arguments[arguments.index("--listen") + 1])
@@ -449,6 +447,19 @@ class BackupFilesTest(unittest.TestCase):
             dropped.unlink()
 
         self.allot("backup", "new")
+
+    def test_such_output_is_a_gap_while_the_holder_of_its_copy_is_away(self) -> None:
+        pool = self.found(store=False)
+        self.start_worker(pool, free_addresses(2), stable=True)
+        addresses = free_addresses(2)
+        self.start_worker(pool, addresses)
+        task = pool.run(TaskRequest("a", ["seq", "10000"], needs=["w"]))
+        self.allot("drain", addresses[0])
+        self.peers[-1].wait(120)
+        self.holder_of(task.id).kill()
+        wait_until(lambda: len(pool._get("/v1/peers")["peers"]) == 3)
+
+        self.assertIn(task.id, self.allot("backup", "new", code=1))
 
     def test_output_that_expires_during_a_backup_is_no_gap(self) -> None:
         pool = self.found(store=False)

@@ -14,7 +14,6 @@ import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.output.HeldOutput;
 import dev.allot.log.Log;
 import java.io.IOException;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +32,10 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
     }
     Long listed = task.startOf(attempt);
     Long start = stream.startedAtMs() != null ? stream.startedAtMs() : listed;
-    String peer = task.peerOf(attempt);
     // It may be of a run that a restore has forgotten, or of a further machine.
+    boolean ranThere = ranOnDiskOf(call.sender().toString(), task, attempt);
     boolean isOfTask =
-        peer != null
-            && (stream.startedAtMs() != null
-                ? listed == null || listed.equals(start)
-                : call.sender().mayShareDiskWith(new PeerId(HexFormat.fromHexDigitsToLong(peer))));
+        stream.startedAtMs() == null ? ranThere : listed == null || listed.equals(start);
     boolean unreported = listed == null && attempt == task.attempts();
     if (stream.isHandedOver() && (!isOfTask || isSafe(task, stream))) {
       return FileCall.Result.DONE;
@@ -47,10 +43,19 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
     if (start == null && unreported) {
       throw new ApiException(ApiError.Code.UNAVAILABLE, "its attempt's end is not recorded yet");
     }
+    if (!ranThere && ranOnDiskOf(pool.self(), task, attempt)) {
+      return FileCall.Result.failed(FileCall.Hitch.AWAY, "this stable peer has the first copy");
+    }
     if (call.pieces().isEmpty()) {
       return FileCall.Result.of(List.of("wanted"));
     }
+    // An attempt that is lost, as with a worker that stops, is dated by its grant.
+    Long granted =
+        stream.mayRunAgain() && ranThere ? (unreported ? task.startedAtMs() : listed) : null;
     try {
+      if (granted != null) {
+        var _ = held.hold(task.lane(), stream, granted, call.pieces());
+      }
       if ((stream.isHandedOver() && !unreported && stores(task, stream, start, call.pieces()))
           || start == null
           || held.hold(task.lane(), stream, start, call.pieces())) {
@@ -60,6 +65,11 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
       log.sayRarely("held output", "cannot hold a copy of output for another peer: " + e);
     }
     return FileCall.Result.failed(FileCall.Hitch.AWAY, "this stable peer holds no more output");
+  }
+
+  private static boolean ranOnDiskOf(String peer, Task task, int attempt) {
+    String ranOn = task.peerOf(attempt);
+    return ranOn != null && PeerId.parse(peer).mayShareDiskWith(PeerId.parse(ranOn));
   }
 
   private boolean isSafe(Task task, EndedStream stream) {

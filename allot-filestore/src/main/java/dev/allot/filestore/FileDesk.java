@@ -299,7 +299,7 @@ public final class FileDesk {
   static boolean ranOn(PoolFacts pool, Credential worker, Task task, int attempt) {
     View view = pool.view();
     String peer = peerOf(task, attempt);
-    PeerId life = peer.isEmpty() ? PeerId.ANY : new PeerId(HexFormat.fromHexDigitsToLong(peer));
+    PeerId life = peer.isEmpty() ? PeerId.ANY : PeerId.parse(peer);
     return Lane.within(task.lane(), worker.lane())
         && (isLifeOf(view, worker, peer)
             || (life.mayBeOf(worker) && (view == null || view.member(life) == null)));

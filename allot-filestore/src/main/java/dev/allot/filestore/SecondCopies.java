@@ -10,7 +10,6 @@ import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -71,7 +70,7 @@ public record SecondCopies(FileCall.Line line, PoolFacts pool, Log log)
   }
 
   private FileCall.Result send(EndedStream stream, List<Runner.Output> pieces) throws IOException {
-    var self = new PeerId(HexFormat.fromHexDigitsToLong(pool.self()));
+    var self = PeerId.parse(pool.self());
     return line.call(new FileCall.HoldOutput(self, stream, pieces));
   }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What a stable peer holds for others. {@code test_stored_output.py} has the senders. */
@@ -65,6 +66,11 @@ class SecondCopiesTest extends StoreCase {
       outputs.read(name, OutputQuery.of(1, STDOUT, offset), piece::complete);
       return piece.join();
     }
+  }
+
+  @BeforeEach
+  void takeAnId() {
+    self = PeerId.draw(new Random(2), "a stable peer's disk").toString();
   }
 
   @AfterEach
@@ -111,7 +117,6 @@ class SecondCopiesTest extends StoreCase {
             "first", call -> heir.holder.serve(Credential.OF_POOL_KEY, (FileCall.HoldOutput) call));
     first.holder.serve(WORKER, call(77, pieces));
 
-    self = LIFE.toString();
     var sender =
         new OutputCopies.Writer() {
           @Override
@@ -158,6 +163,40 @@ class SecondCopiesTest extends StoreCase {
 
     task = waitingAfter("'earlier_attempts': []");
     assertThatThrownBy(() -> peer.holder.serve(WORKER, own)).hasMessageContaining("not recorded");
+  }
+
+  @Test
+  void anAttemptThatIsLostWithItsStoppingWorkerIsFoundByItsGrant() throws IOException {
+    var peer = new Stable("s", null);
+    task = waitingAfter("'started_at_ms': 70");
+
+    peer.holder.serve(WORKER, call(77, List.of(piece(0, 9, true))));
+
+    assertThat(peer.read("a", 70, 0)).isNotNull();
+    assertThat(peer.read("a", 77, 0)).isNotNull();
+  }
+
+  @Test
+  void thePeerThatHasTheFirstCopyDoesNotTakeTheSecond() throws IOException {
+    self = LIFE.toString();
+    var call =
+        new FileCall.HoldOutput(
+            PeerId.draw(new Random(1), "a holder's disk"),
+            EndedStream.handedOver("1", 1, STDOUT, "f", 77L),
+            List.of(piece(0, 9, true)));
+
+    assertThat(new Stable("s", null).holder.serve(Credential.OF_POOL_KEY, call).hitch())
+        .isNotNull();
+  }
+
+  @Test
+  void aCopyThatComesAgainLeavesTheFirstUnharmed() throws IOException {
+    var peer = new Stable("s", null);
+    peer.holder.serve(WORKER, call(77, List.of(piece(0, 9, true))));
+
+    peer.holder.serve(WORKER, call(77, List.of(piece(0, 1, false))));
+
+    assertThat(peer.read("a", 77, 0).bytes()).hasSize(9);
   }
 
   @Test

@@ -18,6 +18,10 @@ public record PeerId(@JsonValue long bits) implements Comparable<PeerId> {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public PeerId {}
 
+  public static PeerId parse(String hex) {
+    return new PeerId(HexFormat.fromHexDigitsToLong(hex));
+  }
+
   /** A new id, all of whose bits look random, that still tells the {@link Runner#placeOfOutput}. */
   public static PeerId draw(RandomGenerator random, String placeOfOutput) {
     long high = random.nextLong(PLACE_MASK + 1, Long.MAX_VALUE) & ~PLACE_MASK;

@@ -19,10 +19,12 @@ public final class HeldOutput {
   /** A copy that is sent again may meet its first try. */
   private final Striped<Lock> writing = Striped.lock(64);
 
+  private final File disk;
   final OutputArchive archive;
   volatile boolean leaving;
 
   HeldOutput(Path folder, long budgetBytes, InstantSource clock) {
+    disk = folder.resolveSibling(".").toFile();
     archive = new OutputArchive(folder, budgetBytes, clock);
     archive.beginExpiry();
   }
@@ -38,12 +40,14 @@ public final class HeldOutput {
     Lock lock = writing.get(name);
     lock.lock();
     try {
-      Path path = archive.prepare(lane, name);
-      File disk = path.resolveSibling(".").toFile();
+      // A drain sends again what it may hold already.
+      if (archive.read(lane, name, Long.MAX_VALUE) != null) {
+        return true;
+      }
       if (disk.getUsableSpace() < 2 * Room.mostMarginBytes(disk.getTotalSpace())) {
-        Files.deleteIfExists(path);
         return false;
       }
+      Path path = archive.prepare(lane, name);
       try (OutputFile file = OutputFile.create(path)) {
         for (Runner.Output piece : pieces) {
           if (piece.offset() > file.totalBytes()) {

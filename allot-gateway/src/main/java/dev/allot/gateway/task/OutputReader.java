@@ -21,7 +21,6 @@ import dev.allot.task.Outcome;
 import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -111,7 +110,7 @@ public final class OutputReader {
         task.peers() != null
             ? task.peers().get(attempt - 1)
             : requireNonNull(requireNonNull(task.result()).peer());
-    PeerId worker = new PeerId(HexFormat.fromHexDigitsToLong(ranOn));
+    PeerId worker = PeerId.parse(ranOn);
     OutputQuery exact = query.ofAttempt(attempt, query.waitMs());
     whole.then(
         reply,
@@ -178,7 +177,9 @@ public final class OutputReader {
     String run = TaskName.runOf(task.id(), start);
     return Stream.concat(
         first,
-        view.roster().stable().stream().filter(Member::sound).map(peer -> new Holder(peer, run)));
+        view.roster().stable().stream()
+            .sorted(Comparator.comparing(peer -> !peer.sound()))
+            .map(peer -> new Holder(peer, run)));
   }
 
   /**

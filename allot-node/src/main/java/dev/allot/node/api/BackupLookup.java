@@ -19,7 +19,6 @@ import dev.allot.view.Member;
 import dev.allot.view.View;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,7 +49,7 @@ final class BackupLookup {
   /** Output that no member gave, with the peer that printed it. */
   private final Map<String, Printer> denied = new ConcurrentHashMap<>();
 
-  private record Printer(PeerId peer, TaskId task) {
+  private record Printer(PeerId peer, TaskId task, long acceptedAtMs) {
     /** A restored pool has never heard of the peers on which its old tasks ran. */
     boolean leftWithAnEarlierPool(View view) {
       return task.ref().queue() < view.poolConfig().restoredInEra(task.shard())
@@ -146,7 +145,18 @@ final class BackupLookup {
                 after.drained().stream())
             .map(Member::id)
             .toList();
+    // A stable peer that has gone since the task was sent may come back with a second copy.
+    long lastGoneAtMs =
+        Stream.of(before.get(), after)
+            .flatMap(
+                view ->
+                    view.gone().stream()
+                        .filter(gone -> !gone.workerOnly() && !view.drained().contains(gone)))
+            .mapToLong(Member::sinceMs)
+            .max()
+            .orElse(Long.MIN_VALUE);
     return denied.entrySet().stream()
+        .filter(each -> each.getValue().acceptedAtMs() > lastGoneAtMs)
         .filter(
             each ->
                 sure.stream().anyMatch(each.getValue().peer()::mayShareDiskWith)
@@ -201,8 +211,7 @@ final class BackupLookup {
       denied.put(
           key,
           new Printer(
-              new PeerId(HexFormat.fromHexDigitsToLong(peer)),
-              requireNonNull(TaskId.parse(task.id()))));
+              PeerId.parse(peer), requireNonNull(TaskId.parse(task.id())), task.acceptedAtMs()));
     }
   }
 

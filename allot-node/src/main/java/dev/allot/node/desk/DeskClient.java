@@ -171,7 +171,10 @@ public final class DeskClient implements AutoCloseable {
             throw new IOException(peer + ": " + e.getMessage(), e);
           }
         }
-        if (peer.equals(usual)) {
+        if (call instanceof FileCall.HoldOutput) {
+          // It may still take the other copies that are on their way.
+          usual = null;
+        } else if (peer.equals(usual)) {
           giveUp(peer);
         }
       }
