@@ -24,7 +24,7 @@ It needs level 8, as a stable peer of 0.9.0 knows no such call.
 
 ## What a tester broke
 
-A model tester of the copies found four faults of the first version, none of them released.
+A model tester of the copies found these faults of the first version, none of them released.
 
 | Id | What | Fix |
 | --- | --- | --- |
@@ -32,8 +32,13 @@ A model tester of the copies found four faults of the first version, none of the
 | copies-2 | An attempt that was lost with a stopping worker is dated by its grant, so its copy was never found. | The holder keeps an attempt that may give no result under both dates, which takes twice the room. |
 | copies-3 | A draining holder could hand a copy to the peer that had the first. | That peer declines, and the next is asked. |
 | copies-4 | A holder that was short of room deleted a good copy that came again, and then declined it. | It first looks whether it has the copy, and then for room. |
+| copies-5 | An attempt before a task's last ten has no start on record, so a drain dropped it. | A drain saves it under no start. |
+| copies-6 | A drain sent all to one holder, which pushed out copies while others had room. | A sender turns to the next after 32 MiB. |
+| copies-7 | As copies-2, for a task that had lost a further machine. | The same. |
+| copies-8 | Sixteen large copies at once could fill a small heap. | The bound of the store's copies now holds for every queue, also for a token worker's, which had none in 0.9.0 either. |
+| copies-9 | `drain --within` ended a stable peer before its stopped task's short output had a file. | A draining peer copies short output at once, as a worker does. |
 
-`SecondCopiesTest` has the last three, and `test_backup_files.py` the first.
+`test_backup_files.py` has the first, and `SecondCopiesTest` the next four and copies-8. The others were shown only by the tester's scripts.
 
 ## What it costs
 

@@ -1,5 +1,7 @@
 package dev.allot.filestore;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.allot.api.ApiError;
 import dev.allot.api.ApiException;
 import dev.allot.api.LongOutput;
@@ -10,6 +12,7 @@ import dev.allot.api.Task;
 import dev.allot.env.Credential;
 import dev.allot.env.PeerId;
 import dev.allot.env.Runner;
+import dev.allot.env.TaskName;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.output.HeldOutput;
 import dev.allot.log.Log;
@@ -57,8 +60,8 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
         var _ = held.hold(task.lane(), stream, granted, call.pieces());
       }
       if ((stream.isHandedOver() && !unreported && stores(task, stream, start, call.pieces()))
-          || start == null
-          || held.hold(task.lane(), stream, start, call.pieces())) {
+          || held.hold(
+              task.lane(), stream, requireNonNullElse(start, TaskName.UNLISTED), call.pieces())) {
         return FileCall.Result.DONE;
       }
     } catch (IOException e) {

@@ -8,8 +8,10 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.OutputKeeper;
+import dev.allot.exec.output.OutputFile;
 import dev.allot.log.Log;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
   /** A peer keeps no more files of output than this. */
   static final int MOST_OWED = 1 << 16;
 
+  private static final int HEAP_PARTS = 16;
   private static final long LOOK_MS = 20;
   private static final long RETRY_MS = 500;
   private static final long LONGEST_PAUSE_SECONDS = 60;
@@ -128,6 +131,7 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
   private final Ticker ticker;
   private final boolean mayVanish;
   private final Log log;
+  private final HeapBudget heap;
   private volatile EndedStream.@Nullable Source source;
 
   // All that follows is guarded by this.
@@ -147,7 +151,14 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
   private boolean leaving;
 
   OutputCopies(
-      Writer writer, OwedNotes notes, Executor threads, Ticker ticker, boolean mayVanish, Log log) {
+      Writer writer,
+      OwedNotes notes,
+      Executor threads,
+      Ticker ticker,
+      HeapBudget heap,
+      boolean mayVanish,
+      Log log) {
+    this.heap = heap;
     this.writer = writer;
     this.notes = notes;
     this.threads = threads;
@@ -166,7 +177,15 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
         Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("allot-copies-", 1).factory());
     var owed = new OwedNotes(notes, pool::level, log);
-    var copies = new OutputCopies(writer, owed, threads, Ticker.systemTicker(), mayVanish, log);
+    var copies =
+        new OutputCopies(
+            writer,
+            owed,
+            threads,
+            Ticker.systemTicker(),
+            HeapBudget.partOfHeap(HEAP_PARTS),
+            mayVanish,
+            log);
     copies.inherit();
     var _ =
         threads.submit(
@@ -301,9 +320,11 @@ public final class OutputCopies implements OutputKeeper, AutoCloseable {
     for (Copy copy = first; copy != null; ) {
       Copy current = copy;
       Try how = Try.REFUSED;
-      try {
+      long keptBytes =
+          Math.min(current.stream.bytes(), OutputFile.HEAD_BYTES + OutputFile.RING_BYTES);
+      try (var _ = heap.take(current.stream.laneId(), 2 * keptBytes)) {
         how = writer.exists() ? writer.write(current.stream, requireNonNull(source)) : Try.GONE;
-      } catch (RuntimeException | OutOfMemoryError e) {
+      } catch (InterruptedIOException | RuntimeException | OutOfMemoryError e) {
         log.sayRarely("stored output", "a task's output is not copied yet: " + e);
       }
       if (how == Try.UNKNOWN_LANE && hasDied(current.stream.laneId())) {

@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * copy by digest. An attempt that may give no result has an object under its number too.
  */
 public final class StoredOutput implements OutputCopies.Writer {
-  private static final int HEAP_PARTS = 16;
   private static final int DIGEST_CHARS = 64;
 
   /**
@@ -92,7 +91,6 @@ public final class StoredOutput implements OutputCopies.Writer {
   private final PoolFacts pool;
   private final Log log;
   private final boolean mayVanish;
-  private final HeapBudget heap = HeapBudget.partOfHeap(HEAP_PARTS);
   private volatile boolean leaving;
 
   /** Objects that have passed their check. A reader asks for a stream in several pieces. */
@@ -127,8 +125,7 @@ public final class StoredOutput implements OutputCopies.Writer {
     } catch (IOException _) {
       return OutputCopies.Try.UNKNOWN_LANE;
     }
-    long keptBytes = Math.min(stream.bytes(), OutputFile.HEAD_BYTES + OutputFile.RING_BYTES);
-    try (var _ = heap.take(stream.laneId(), 2 * keptBytes)) {
+    try {
       store.confirm();
       List<Runner.Output> pieces = source.piecesOf(stream.lane(), stream.file()).toList();
       return write(stream, lane, pieces, pool.self(), mayVanish || leaving)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.allot.api.ApiException;
 import dev.allot.api.OutputQuery;
 import dev.allot.api.Task;
@@ -17,12 +18,15 @@ import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.output.OutputStore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,7 +155,7 @@ class SecondCopiesTest extends StoreCase {
   @Test
   void aFileThatADrainFindsCountsOnlyIfItsAttemptRanOnThatDiskAndHasEnded() throws IOException {
     var peer = new Stable("s", null);
-    EndedStream found = EndedStream.handedOver("1", 1, STDOUT, "f", null);
+    EndedStream found = EndedStream.handedOver("1", 1, STDOUT, "f", 9, null);
     List<Runner.Output> pieces = List.of(piece(0, 9, false));
     PeerId other = PeerId.draw(new Random(1), "another disk");
 
@@ -163,6 +167,10 @@ class SecondCopiesTest extends StoreCase {
 
     task = waitingAfter("'earlier_attempts': []");
     assertThatThrownBy(() -> peer.holder.serve(WORKER, own)).hasMessageContaining("not recorded");
+
+    task = task("1", "waiting", "'attempts': 2, 'peers': ['%1$s', '%1$s']".formatted(LIFE));
+    peer.holder.serve(WORKER, own);
+    assertThat(peer.read("a", TaskName.UNLISTED, 0)).isNotNull();
   }
 
   @Test
@@ -182,7 +190,7 @@ class SecondCopiesTest extends StoreCase {
     var call =
         new FileCall.HoldOutput(
             PeerId.draw(new Random(1), "a holder's disk"),
-            EndedStream.handedOver("1", 1, STDOUT, "f", 77L),
+            EndedStream.handedOver("1", 1, STDOUT, "f", 9, 77L),
             List.of(piece(0, 9, true)));
 
     assertThat(new Stable("s", null).holder.serve(Credential.OF_POOL_KEY, call).hitch())
@@ -197,6 +205,45 @@ class SecondCopiesTest extends StoreCase {
     peer.holder.serve(WORKER, call(77, List.of(piece(0, 1, false))));
 
     assertThat(peer.read("a", 77, 0).bytes()).hasSize(9);
+  }
+
+  @Test
+  void everyQueueReadsOnlyAsManyLargeStreamsAtOnceAsItsPartOfTheHeapHolds() throws Exception {
+    var reading = new AtomicInteger();
+    var most = new AtomicInteger();
+    var writer =
+        new OutputCopies.Writer() {
+          @Override
+          public boolean serves() {
+            return true;
+          }
+
+          @Override
+          public OutputCopies.Try write(EndedStream stream, EndedStream.Source source) {
+            most.accumulateAndGet(reading.incrementAndGet(), Math::max);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            reading.decrementAndGet();
+            return OutputCopies.Try.STORED;
+          }
+        };
+
+    var notes = new OwedNotes(local.resolve("owed"), pool::level, log);
+    var heap = new HeapBudget(64 * MIB);
+    try (var queue =
+        new OutputCopies(
+            writer,
+            notes,
+            Executors.newCachedThreadPool(),
+            Ticker.systemTicker(),
+            heap,
+            false,
+            log)) {
+      queue.takeFrom((_, _, _) -> null);
+      queue.keep(
+          Collections.nCopies(16, EndedStream.handedOver("1", 1, STDOUT, "f", 8 * MIB, null)));
+    }
+
+    assertThat(most.get()).isBetween(1, 2);
   }
 
   @Test

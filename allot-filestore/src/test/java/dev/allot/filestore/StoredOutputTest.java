@@ -71,7 +71,8 @@ class StoredOutputTest extends StoreCase {
           }
         };
     var notes = new OwedNotes(local.resolve("owed"), pool::level, log);
-    var copies = new OutputCopies(output, notes, threads, ticker, mayVanish, log);
+    var copies =
+        new OutputCopies(output, notes, threads, ticker, HeapBudget.partOfHeap(1), mayVanish, log);
     copies.takeFrom(this::read);
     copies.inherit();
     return copies;

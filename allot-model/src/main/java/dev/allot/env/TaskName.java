@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * worker still keeps the first one's output.
  */
 public record TaskName(String id, String lane, @Nullable String key) {
+  /** Stands for the start of an attempt that its task no longer lists. */
+  public static final long UNLISTED = 0;
+
   /** The id of a run's second copy. A pool that has gone back gives an attempt's number again. */
   public static String runOf(String id, long startedAtMs) {
     return id + "_" + startedAtMs;

@@ -33,10 +33,16 @@ public record EndedStream(
     boolean mayRunAgain,
     @Since(8) @Nullable Long startedAtMs) {
 
-  /** For a file that a draining peer finds, of which it knows only the name. */
+  /** For a file that a draining peer finds, of which it knows only name and size. */
   public static EndedStream handedOver(
-      String taskId, int attempt, Output.Stream stream, String file, @Nullable Long startedAtMs) {
-    return new EndedStream(0, "", taskId, 0, attempt, stream, file, 0, null, false, startedAtMs);
+      String taskId,
+      int attempt,
+      Output.Stream stream,
+      String file,
+      long bytes,
+      @Nullable Long startedAtMs) {
+    return new EndedStream(
+        0, "", taskId, 0, attempt, stream, file, bytes, null, false, startedAtMs);
   }
 
   @JsonIgnore

@@ -1,5 +1,7 @@
 package dev.allot.exec.output;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.allot.api.Output;
 import dev.allot.exec.config.EndedStream;
 import dev.allot.exec.config.OutputKeeper;
@@ -7,6 +9,7 @@ import dev.allot.log.Log;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,24 +56,26 @@ final class HandOver {
 
   private void giveSome(OutputArchive archive, OutputKeeper keeper) {
     try {
+      Map<String, Long> sizes = archive.takeUnsent(FILES_AT_ONCE);
       var _ =
           keeper.keep(
-              archive.takeUnsent(FILES_AT_ONCE).stream()
+              sizes.keySet().stream()
                   .map(NAME::matcher)
                   .filter(Matcher::matches)
-                  .map(HandOver::streamOf)
+                  .map(name -> streamOf(name, requireNonNull(sizes.get(name.group()))))
                   .toList());
     } catch (IOException | UncheckedIOException e) {
       log.say("the drain cannot list this peer's output: " + e);
     }
   }
 
-  private static EndedStream streamOf(Matcher name) {
+  private static EndedStream streamOf(Matcher name, long bytes) {
     return EndedStream.handedOver(
         name.group(1),
         Integer.parseInt(name.group(3)),
         name.group(4).equals("out") ? Output.Stream.STDOUT : Output.Stream.STDERR,
         name.group(),
+        bytes,
         name.group(2) == null ? null : Long.valueOf(name.group(2)));
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,8 +178,11 @@ final class OutputArchive {
     }
   }
 
-  /** The caller answers for them from now on. A draft counts only if its stream has no file. */
-  synchronized List<String> takeUnsent(int most) throws IOException {
+  /**
+   * Gives their sizes. The caller answers for them from now on. A draft counts only if its stream
+   * has no file.
+   */
+  synchronized Map<String, Long> takeUnsent(int most) throws IOException {
     load();
     List<String> taken = unsent.stream().limit(most).toList();
     taken.forEach(unsent::remove);
@@ -187,7 +191,7 @@ final class OutputArchive {
             name ->
                 !name.endsWith(OutputDrafts.SUFFIX)
                     || !byName.containsKey(name.replace(OutputDrafts.SUFFIX, "")))
-        .toList();
+        .collect(Collectors.toMap(name -> name, name -> requireNonNull(byName.get(name)).bytes));
   }
 
   synchronized void expire() throws IOException {

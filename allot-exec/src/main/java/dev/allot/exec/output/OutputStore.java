@@ -235,7 +235,8 @@ public final class OutputStore implements AutoCloseable {
             || (exit.peerFault() != null
                 ? exit.mayHaveRun()
                 : (exit.code() != 0 && output.launch().policy().retriesOrDefault() > 0));
-    boolean evenShort = mayRunAgain && keepers.all().stream().anyMatch(OutputKeeper::mayVanish);
+    boolean evenShort =
+        mayRunAgain && (others.leaving || keepers.all().stream().anyMatch(OutputKeeper::mayVanish));
     if (evenShort) {
       archive(output, false);
     }

@@ -169,12 +169,12 @@ public final class OutputReader {
     LongOutput named = result == null ? null : result.longOutput(query.stream());
     Long start = task.startOf(attempt);
     Stream<Holder> first = holders(view, worker).stream().map(peer -> new Holder(peer, task.id()));
-    if (start == null
+    if ((start == null && attempt == task.attempts())
         || view.level() < 8
         || (named != null && named.place() == LongOutput.Place.STORE)) {
       return first;
     }
-    String run = TaskName.runOf(task.id(), start);
+    String run = TaskName.runOf(task.id(), requireNonNullElse(start, TaskName.UNLISTED));
     return Stream.concat(
         first,
         view.roster().stable().stream()

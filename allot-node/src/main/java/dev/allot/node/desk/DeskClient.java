@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public final class DeskClient implements AutoCloseable {
   private static final Duration OF_PROBE = Duration.ofSeconds(10);
   private static final int MOST_PEERS_TRIED = 4;
 
+  /** Second copies go to each stable peer in turn, as each has a budget for them. */
+  private static final long HELD_BYTES_IN_TURN = 32 << 20;
+
   private final EventLoopGroup thread = Threads.eventLoop("desk");
   private final InetAddress local;
   private final List<Address> seeds;
@@ -66,6 +70,7 @@ public final class DeskClient implements AutoCloseable {
   private final AtomicInteger turn = new AtomicInteger(new SecureRandom().nextInt(1 << 16));
   private final LoadingCache<Identity, SslContext> contexts =
       CacheBuilder.newBuilder().maximumSize(1).build(CacheLoader.from(PeerTls::forDesk));
+  private final AtomicLong heldBytes = new AtomicLong();
   private @Nullable View view;
   private volatile List<Address> members = List.of();
 
@@ -145,6 +150,12 @@ public final class DeskClient implements AutoCloseable {
     Predicate<X509Certificate> trusted =
         far -> keyring.poolKeys().contains(Identity.fingerprintOf(far));
     var use = new DeskCall.UseFiles(call);
+    if (call instanceof FileCall.HoldOutput hold
+        && heldBytes.addAndGet(hold.pieces().stream().mapToLong(each -> each.bytes().length).sum())
+            > HELD_BYTES_IN_TURN) {
+      heldBytes.set(0);
+      usual = null;
+    }
     try {
       if (use.takesTurn()) {
         turns.acquire();
