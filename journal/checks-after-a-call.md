@@ -39,6 +39,8 @@ One walk over what a global holds serves both generators and tables, and replace
 
 The rest is the price of the checks. A task's stand-in costs it 2 to 3 ms, against one with a `cwd` of its own. That is a folder for each level of the program's path, and 75 more page faults after the fork.
 
+Later the folders were looked at only after a call that had raised an event for a file, and once at the chunk's end. A `map` of 200,000 small calls then cost its peers 17 to 24 µs of CPU for each, against 34 to 54 before and 15 to 24 with 0.9.0's client. That was three runs in turn on three crowded cores, where rates were too uneven to compare. A task of one call still used 5.7 to 10 ms, against 4 to 5.4.
+
 The program that goes with each task grew from 10,074 bytes to 10,933, and a call of 250 KB no longer fitted. Short names for its constants, and no repeated imports, brought it to 10,591.
 
 **What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, so [its job stays open until then](bugs/a-follower-started-before-a-call-was-refused.md). A library's own settings have no baseline to compare with.

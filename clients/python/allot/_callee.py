@@ -60,12 +60,11 @@ def _not_loaded(error: Exception) -> _Outcome:
     return _failed("cannot_travel", cause, traceback.format_exc())
 
 
-class _Loader:
+class Loader:
     """Each call gets its own copy of the function, unless an initializer has set that up."""
 
     def __init__(self, folder: WorkingFolder | None) -> None:
         self._folder = folder
-        self._checks = [(folder.misses,)] if folder else []
         self._kept: Any = None
         self._comparison: Any = None
         self._failure: _Outcome | None = None
@@ -95,28 +94,40 @@ class _Loader:
                 cause = f"its initializer raised {error!r}"
                 self._failure = _failed("task_failed", cause, traceback.format_exc())
         args = load_value(arguments, definitions) if arguments else args
-        return function, args, kwargs, definitions, [*checks, *self._checks]
+        return function, args, kwargs, definitions, checks, self._folder
 
-    def checked(self, outcomes: list[_Outcome]) -> list[_Outcome]:
-        """This takes too long to ask after each call, so all of a chunk are refused together."""
-        lack = self._folder and self._folder.missed_outside_python()
+    def checked(self, outcomes: list[_Outcome], has_ended: bool) -> list[_Outcome]:
+        """For what Python has not seen. It takes long, so all of a chunk are refused together."""
+        folder = self._folder
+        if not folder or self._failure:
+            return outcomes
+        lack = (has_ended and folder.lack()) or folder.missed_outside_python()
         return [_failed("cannot_travel", lack)] * len(outcomes) if lack else outcomes
 
     def run(self, loaded: tuple[Any, ...]) -> _Outcome:
         outcome = self._failure or _call(*loaded)
-        if self._folder and not self._failure and (lack := self._folder.lack()):
+        folder = self._folder
+        if folder and folder.may_have_changed and not self._failure and (lack := folder.lack()):
             raised = pickle.loads(outcome[0][0])[2] if outcome[0] else ""
             self._failure = _failed("cannot_travel", lack, raised)
         return self._failure or outcome
 
 
-def _call(function: Any, args: Any, kwargs: Any, definitions: list[type], checks: Any) -> _Outcome:
+def _call(
+    function: Any,
+    args: Any,
+    kwargs: Any,
+    definitions: list[type],
+    checks: Any,
+    folder: WorkingFolder | None,
+) -> _Outcome:
     """`_checks` says what a check is."""
     # A child that the call forks ends as it would in a script, and has no say in the outcome.
     caller = os.getpid()
     try:
-        checks = [check(*arguments) for check, *arguments in checks]
-        list(map(next, checks))
+        if checks:
+            checks = [check(*arguments) for check, *arguments in checks]
+            list(map(next, checks))
         try:
             value = function(*args, **kwargs)
         except BaseException as error:
@@ -127,7 +138,9 @@ def _call(function: Any, args: Any, kwargs: Any, definitions: list[type], checks
             return _raised(error, text, definitions)
         if os.getpid() != caller:
             sys.exit()
-        marks = [mark for check in checks for mark in check]
+        marks = folder.misses() if folder else []
+        for check in checks:
+            marks += check
     except Exception as error:
         if os.getpid() != caller:
             raise
@@ -166,7 +179,7 @@ class _Cutoff:
     need not wait for those either, and sends the calls after that one again.
     """
 
-    def __init__(self, reply: BinaryIO, loader: _Loader) -> None:
+    def __init__(self, reply: BinaryIO, loader: Loader) -> None:
         self._reply, self._loader = reply, loader
         self._lock = threading.Lock()
         self._begun = 0
@@ -192,7 +205,7 @@ class _Cutoff:
     def _close(self) -> None:
         with self._lock:
             self._is_over = True
-        earlier = self._loader.checked(self._earlier)
+        earlier = self._loader.checked(self._earlier, False)
         text = binascii.b2a_base64(_pack_outcomes(earlier, 0, None), newline=False) + b";"
         while text:
             text = text[os.write(self._reply.fileno(), text) :]
@@ -206,7 +219,7 @@ class _Cutoff:
         return int(self._begun * part)
 
 
-def _call_each(items: list[memoryview], cutoff: _Cutoff | None, loader: _Loader) -> list[_Outcome]:
+def call_each(items: list[memoryview], cutoff: _Cutoff | None, loader: Loader) -> list[_Outcome]:
     outcomes: list[_Outcome] = []
     call, size, garbage = items[0], 0, 0
     items.reverse()
@@ -231,7 +244,7 @@ def _call_each(items: list[memoryview], cutoff: _Cutoff | None, loader: _Loader)
         # The pieces may refer to memory that the next call changes.
         outcomes.append((failure, Pieces([b"".join(value)]) if items else value))
         size += failure.size + value.size + 16
-    return loader.checked(outcomes)
+    return loader.checked(outcomes, True)
 
 
 def _enter_empty_folder() -> None:
@@ -314,11 +327,11 @@ def serve(
         except Exception as error:
             outcomes = [_not_loaded(error)]
         else:
-            loader = _Loader(WorkingFolder(*folder) if folder else None)
+            loader = Loader(WorkingFolder(*folder) if folder else None)
             # Under another key this is a rerun, for which nobody would send the rest.
             if len(items) > 2 and os.environ["ALLOT_TASK_KEY"].startswith(key):
                 cutoff = _Cutoff(reply, loader)
-            outcomes = _call_each(items, cutoff, loader)
+            outcomes = call_each(items, cutoff, loader)
     parcel = _pack_outcomes(outcomes, cutoff.end() if cutoff else 0, stem, stored_from)
     with reply:
         reply.write(b"\n" + binascii.b2a_base64(parcel, newline=False))

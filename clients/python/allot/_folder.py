@@ -7,14 +7,13 @@ import os
 import re
 import struct
 import sys
-from collections.abc import Iterator
 from typing import Any
 
 from allot._parcel import LEFT_BEHIND, MODULES_FOLDER
 
 _LISTINGS = "os.listdir", "os.scandir", "pathlib.Path.glob", "pathlib.Path.rglob"
 _REMOVALS = "os.remove", "os.rename", "os.rmdir"
-_WATCHED = {*_LISTINGS, *_REMOVALS, "open", "os.system", "subprocess.Popen"}
+_WATCHED = {*_LISTINGS, *_REMOVALS, "open", "os.mkdir", "os.system", "subprocess.Popen"}
 # For openat2: O_PATH, and RESOLVE_CACHED.
 _OPENAT2, _ONLY_IF_CACHED = 437, struct.pack("3Q", 0o10000000, 0, 32)
 _ASKED_BY_A_SHELL = r"""(?:\[|test) !? ?-\w ['"]?([\w./-]+)|([\w./-]+/[\w.-]*\*[\w./*-]*)"""
@@ -56,7 +55,7 @@ class WorkingFolder:
         os.chdir(self._stand_in + path)
         os.environ["PWD"] = self._inside = os.getcwd()
         self._sought: dict[str, None] = {}
-        self._children_may_list = False
+        self._children_may_list = self.may_have_changed = False
         # Python has no audit event for these. A partial does not become a class's method.
         for name in "stat", "lstat", "access":
             setattr(os, name, asks := functools.partial(self._ask, plain := getattr(os, name)))
@@ -87,6 +86,7 @@ class WorkingFolder:
 
     def _note(self, event: str, arguments: Any) -> None:
         """A listing would be empty without a word."""
+        self.may_have_changed = True
         if event in _LISTINGS and not isinstance(arguments[0], int):
             self._seek(listed := os.path.abspath(os.fsdecode(arguments[0] or ".")))
             # A call may list what it has made itself.
@@ -114,16 +114,15 @@ class WorkingFolder:
             for test, pattern in re.findall(_ASKED_BY_A_SHELL, words[-1]):
                 self._seek(test or pattern, pattern)
 
-    def misses(self) -> Iterator[object]:
-        """A check. Libraries look for files that may be nowhere, so the caller is the judge."""
-        yield None
+    def misses(self) -> list[object]:
+        """Libraries look for files that may be nowhere, so the caller is the judge."""
         if self._children_may_list:
             self._children_may_list = False
             status = _status(self._inside)
             if status.st_atime and not status.st_mtime:
-                yield "*"
-        yield from list(self._sought)
-        self._sought.clear()
+                self._sought["*"] = None
+        sought, self._sought = self._sought, {}
+        return [*sought]
 
     def _entries(self) -> list[str]:
         found = []
@@ -152,8 +151,8 @@ class WorkingFolder:
         return None
 
     def lack(self) -> str | None:
-        """A `map` asks after each call, and a listing would take longer than a small one."""
-        left = []
+        """A listing would take longer than a small call."""
+        left, self.may_have_changed = [], False
         for path in self._levels:
             if _status(path).st_mtime != _UNCHANGED_S:
                 self._stamp()

@@ -69,10 +69,15 @@ def _shorten_names(function: ast.FunctionDef) -> None:
         argument.arg = letters.get(argument.arg, argument.arg)
 
 
-def _shorten_constants(tree: ast.AST) -> None:
+def _shorten_globals(tree: ast.Module) -> None:
+    """Its constants, and its private functions and classes."""
+    kinds = ast.FunctionDef, ast.ClassDef
+    private = [each for each in tree.body if isinstance(each, kinds) and each.name[0] == "_"]
     short: dict[str, str] = {}
+    for each in private:
+        each.name = short.setdefault(each.name, f"_{len(short)}")
     for name in (each for each in ast.walk(tree) if isinstance(each, ast.Name)):
-        if name.id.isupper():
+        if name.id.isupper() or name.id in short:
             name.id = short.setdefault(name.id, f"_{len(short)}")
 
 
@@ -97,7 +102,7 @@ def _stripped(*modules: ModuleType) -> str:
     tree = _Stripper().visit(ast.parse("".join(map(inspect.getsource, modules))))
     # Several of them import the same.
     tree.body = list({ast.dump(node): node for node in tree.body}.values())
-    _shorten_constants(tree)
+    _shorten_globals(tree)
     for node in tree.body:
         if isinstance(node, ast.ClassDef) and not node.bases:
             _shorten_members(node)

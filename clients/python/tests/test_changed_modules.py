@@ -15,7 +15,7 @@ PEER = '''
 import pickle, sys, zlib
 source, items = pickle.load(sys.stdin.buffer)
 exec(zlib.decompress(source))
-outcomes = _call_each([*map(memoryview, items)], None, _Loader(None))
+outcomes = call_each([*map(memoryview, items)], None, Loader(None))
 failures = [pickle.loads(f[0]) for f, _ in outcomes if f]
 lacks = [f[1].split()[6] for f in failures if "would lack a change" in str(f[1])]
 print(lacks[0] if lacks else failures[0][0] if failures and failures[0][0] != "raised" else "sent")
