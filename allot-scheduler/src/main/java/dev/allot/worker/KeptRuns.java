@@ -53,7 +53,8 @@ final class KeptRuns {
       long beyondLimitMs,
       boolean warningToCome,
       List<Integer> lenders,
-      @Since(8) @Nullable Boolean stoppedAtLimit) {}
+      @Since(8) @Nullable Boolean stoppedAtLimit,
+      @Since(8) @Nullable Long pausedForMicros) {}
 
   void add(int shard, Assignment assignment, RunHandle handle) {
     var key = new Key(shard, assignment.claim());

@@ -70,9 +70,18 @@ final class RunClock {
 
   /**
    * Goes on from a reading of an earlier process's clock, and stands still from that later time.
+   * The command may have ended before its last pause, which must not be spread over its run.
    */
-  void resume(Reading saved, long frozenAtMicros) {
-    changes.add(saved);
+  void resume(Reading saved, long pausedForMicros, long frozenAtMicros) {
+    changes.add(
+        new Reading(
+            saved.atMicros - pausedForMicros,
+            saved.speed,
+            saved.paused,
+            saved.activeMicros,
+            saved.givenMicros,
+            saved.slowedMicros,
+            saved.pausedMicros - pausedForMicros));
     changes.add(saved.then(frozenAtMicros, saved.speed, true));
   }
 
@@ -98,6 +107,10 @@ final class RunClock {
     return micros >= last.atMicros
         ? last.then(micros, last.speed, last.paused)
         : when(Reading::atMicros, (double) micros, last);
+  }
+
+  long pausedForMicros(Reading now) {
+    return now.atMicros - when(Reading::activeMicros, (double) now.activeMicros, now).atMicros;
   }
 
   /** The first moment at which a sum had reached the value, or {@code until} if it had not. */

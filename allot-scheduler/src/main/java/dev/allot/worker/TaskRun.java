@@ -1,6 +1,7 @@
 package dev.allot.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.allot.api.Output;
 import dev.allot.api.TaskSignal;
@@ -97,7 +98,7 @@ final class TaskRun {
   private Runner.@Nullable Run process;
   private @Nullable RunHandle handle;
   private boolean askedToKeep;
-  private boolean savesItsStop;
+  private boolean atLevel8;
 
   /** An earlier process stopped it at its time limit. */
   private boolean inheritedStop;
@@ -236,6 +237,7 @@ final class TaskRun {
             saved.givenMicros(),
             saved.slowedMicros(),
             saved.pausedMicros()),
+        requireNonNullElse(saved.pausedForMicros(), 0L),
         savedAtMicros + ranOnMicros);
     speed = saved.speed();
     paused = true;
@@ -250,15 +252,15 @@ final class TaskRun {
     process = found.resume(launch.starting(startedAtMs, speedOfProcess()), this::end);
     process.whenVacated(this::vacate);
     if (Boolean.TRUE.equals(saved.stoppedAtLimit())) {
-      savesItsStop = true;
+      atLevel8 = true;
       inheritedStop = true;
       stop(Cause.TIME_LIMIT, overLimit(), TIME_LIMIT_EXIT_CODE, Long.MAX_VALUE);
     }
   }
 
-  /** Only a pool at level 8 has no peer that would take that for a run that goes on. */
+  /** Below level 8, its peer's next process could misread a saved stop, or a pause's length. */
   void saveStops() {
-    savesItsStop = true;
+    atLevel8 = true;
   }
 
   /** Has it outlive this process. Only the first call can answer with a handle. */
@@ -289,8 +291,7 @@ final class TaskRun {
    */
   private void save() {
     if (handle != null) {
-      boolean atLimit =
-          savesItsStop && stop != null && stop.cause() == Cause.TIME_LIMIT && !requeued;
+      boolean atLimit = atLevel8 && stop != null && stop.cause() == Cause.TIME_LIMIT && !requeued;
       RunClock.Reading now = now();
       var progress =
           new KeptRuns.KeptProgress(
@@ -304,7 +305,8 @@ final class TaskRun {
               beyondLimitMs,
               warningToCome != null,
               lenders,
-              atLimit ? true : null);
+              atLimit ? true : null,
+              atLevel8 && now.paused() ? clock.pausedForMicros(now) : null);
       handle.save(stop == null || atLimit ? Codec.PLAIN.encode(progress) : null);
     }
   }

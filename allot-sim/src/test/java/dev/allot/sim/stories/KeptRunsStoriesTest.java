@@ -75,6 +75,19 @@ class KeptRunsStoriesTest {
   }
 
   @Test
+  void aFreezeAfterACommandHasEndedTakesNothingFromItsCharge() {
+    String id = start(ONCE);
+    stage.world.runForMs(88_000);
+    worker().machine().pause();
+    stage.world.runForMs(20_000);
+    worker().machine().resume();
+    assertThat(stage.world.runUntil(stage::allRunsStandStill, 1_000)).isTrue();
+    crashFor(1_000);
+
+    assertSurvives(id);
+  }
+
+  @Test
   void aKeptRunsTimeLimitGoesOnWhereItWas() {
     String id = start(ONCE.toBuilder().timeLimitMs(30_000L).build());
     crashFor(8_000);

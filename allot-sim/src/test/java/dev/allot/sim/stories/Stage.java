@@ -318,6 +318,10 @@ final class Stage implements Observer {
         .toList();
   }
 
+  boolean allRunsStandStill() {
+    return runningStretch.isEmpty();
+  }
+
   List<Run> runs(Predicate<Run> which) {
     return runs.values().stream().filter(which).toList();
   }
