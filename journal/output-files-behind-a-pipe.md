@@ -33,7 +33,7 @@ The pipe brought two bugs of its own, [one with Node.js](bugs/node-js-cut-a-jobs
 | --- | --- | --- |
 | `echo >/dev/stderr`, `tee /dev/stderr`, `sort -o /dev/stdout`, `dd of=/dev/stdout`, or Python's `open("/dev/stdout", "w")` | All earlier output is erased, in 15 runs of 15. | whole |
 | Node.js in the background, which prints | whole | whole |
-| The same, if it only asks whether it has a terminal | whole | The output is cut, in 3 runs of 3. |
+| The same, if it only asks whether it has a terminal | whole | The output was cut, in 3 runs of 3, until [the relay got a timer](bugs/node-js-cut-a-jobs-output.md). |
 | A look at its own last line | 0 of 1,200 looks miss it. | 19 of 4,800 miss it. |
 
 The pipe stays. That is a judgement, as a search of 507 shell scripts of Debian and conda-forge found neither a write to those names nor Node.js in the background. With the file, one common line anywhere in a job erases its output every time. What the pipe harms needs a rarer script, and `cat` at least prints an error.

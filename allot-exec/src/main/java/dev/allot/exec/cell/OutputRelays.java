@@ -41,6 +41,9 @@ public final class OutputRelays {
   /** A relay's descriptor of the task's main process. */
   private static final int OF_MAIN = TO_PEER + 1;
 
+  private static final int TIMER = OF_MAIN + 1;
+  private static final long BLOCKS_AGAIN_NANOS = 100_000_000;
+
   private final CallList list;
   private final BiConsumer<CallList.Call, String> needed;
   private final boolean appends;
@@ -109,8 +112,9 @@ public final class OutputRelays {
 
   /**
    * Node.js makes a pipe non-blocking, and the task's other processes would then fail when it is
-   * full. So this undoes that whenever bytes come. The pipe cannot end while the relay has the
-   * task's end too, so it lets go when the main process has ended.
+   * full. Nothing tells of that, so this undoes it whenever bytes come, and by a timer. The pipe
+   * cannot end while the relay has the task's end too, so it lets go when the main process has
+   * ended.
    *
    * @param onEmpty adds the calls for when the pipe is found empty
    */
@@ -118,13 +122,14 @@ public final class OutputRelays {
     CallList.Label again = new CallList.Label();
     CallList.Label ready = new CallList.Label();
     int now = list.words(0, 0);
-    int both = list.integers(0, POLLIN, OF_MAIN, POLLIN);
+    int all = list.integers(0, POLLIN, OF_MAIN, POLLIN, TIMER, POLLIN);
     list.mark(again);
     list.call(Syscall.FCNTL, writingEnd(stream), F_SETFL, pipeFlags()).ifLess(ready);
-    list.call(Syscall.PPOLL, both, 1, now).ifGreater(ready);
+    list.call(Syscall.PPOLL, all, 1, now).ifGreater(ready);
     onEmpty.run();
-    list.call(Syscall.PPOLL, both, 2);
-    list.call(Syscall.PPOLL, both + Long.BYTES, 1, now).ifEqual(again);
+    list.call(Syscall.TIMERFD_SETTIME, TIMER, 0, list.words(0, 0, 0, BLOCKS_AGAIN_NANOS));
+    list.call(Syscall.PPOLL, all, 3);
+    list.call(Syscall.PPOLL, all + Long.BYTES, 1, now).ifEqual(again);
     list.call(Syscall.CLOSE, writingEnd(stream));
     list.mark(ready);
   }
@@ -133,6 +138,8 @@ public final class OutputRelays {
     CallList.Label ended = new CallList.Label();
     CallList.Label failed = new CallList.Label();
     CallList.Label exit = new CallList.Label();
+    int timer = list.call(Syscall.TIMERFD_CREATE, Linux.CLOCK_MONOTONIC).ifLess(failed).result();
+    list.call(Syscall.DUP3, 0, TIMER).argumentFrom(0, timer);
     if (appends) {
       copyWholeWrites(stream, failed);
     } else {

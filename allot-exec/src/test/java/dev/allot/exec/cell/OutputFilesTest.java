@@ -130,9 +130,21 @@ class OutputFilesTest extends RunnerCase {
     assertThat(shared.resolve("out")).hasSize(1 + (8 << 20));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFlagOfOneThatPrintsNothingIsUndoneToo(boolean append) {
+    String script =
+        "select undef, undef, undef, 0.2;"
+            + " fcntl STDOUT, F_SETFL, O_NONBLOCK;"
+            + " select undef, undef, undef, 0.01 while O_NONBLOCK & fcntl STDOUT, F_GETFL, 0";
+    task.append(append).command(List.of("perl", "-MFcntl", "-e", script));
+
+    assertEnded(run(1), 0, "");
+  }
+
   @Test
-  @ExpectedToFail("the relay undoes the flag only when bytes come, and may be too late then")
-  void norDoesOneThatPrintsNothing() {
+  @ExpectedToFail("nothing tells the relay of the flag, so it may be too late")
+  void aBurstThatFollowsTheFlagAtOnceIsWhole() {
     String script =
         "perl -MFcntl -e 'fcntl(STDOUT, F_SETFL, O_NONBLOCK)'; dd if=/dev/zero bs=1M count=1";
 
