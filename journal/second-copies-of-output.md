@@ -34,9 +34,10 @@ A model tester of the copies found these faults of the first version, none of th
 | copies-4 | A holder that was short of room deleted a good copy that came again, and then declined it. | It first looks whether it has the copy, and then for room. |
 | copies-5 | An attempt before a task's last ten has no start on record, so a drain dropped it. | A drain saves it under no start. |
 | copies-6 | A drain sent all to one holder, which pushed out copies while others had room. | A sender turns to the next after 32 MiB. |
-| copies-7 | As copies-2, for a task that had lost a further machine. | The same. |
+| copies-7, copies-12 | As copies-2, for a task that had lost a further machine, or was cancelled while its peer was down. | The same. |
 | copies-8 | Sixteen large copies at once could fill a small heap. | The bound of the store's copies now holds for every queue, also for a token worker's, which had none in 0.9.0 either. |
-| copies-9 | `drain --within` ended a stable peer before its stopped task's short output had a file. | A draining peer copies short output at once, as a worker does. |
+| copies-9 | `drain --within` ended a stable peer before its stopped task's short output had a file. | A draining peer copies short output at once, as a worker does. The holder no longer waits for an attempt's end to be recorded, as that may wait for the drain. |
+| copies-11 | A token worker's second copies waited at the desk behind its calls to a silent store. | Their lines have turns of their own. |
 
 `test_backup_files.py` has the first, and `SecondCopiesTest` the next four and copies-8. The others were shown only by the tester's scripts.
 
@@ -55,6 +56,7 @@ So a large pool whose tasks print much should have a store, to which workers wit
 
 - The budget is a bound on time too. 5,500 results of 9 KB a second would turn over the copies of nine stable peers in under two minutes, as each counts for 16 KiB. The first copy stays as long as before.
 - Nothing is copied while an attempt runs.
+- The tester had no time for copies on a slow link, or for the delay that they cause other teams. `allot status` does not say that holders lack room.
 - A copy is not synced, and is not made again if its holder is lost.
 - Until its peer drains, an attempt that a crash ended has no second copy. Nor has a stable peer's short output of an earlier attempt, as that would add two files to each eviction.
 

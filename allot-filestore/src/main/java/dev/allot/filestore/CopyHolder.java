@@ -34,17 +34,15 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
       throw new ApiException(ApiError.Code.FORBIDDEN, "that is no output of this worker's");
     }
     Long listed = task.startOf(attempt);
-    Long start = stream.startedAtMs() != null ? stream.startedAtMs() : listed;
+    // An attempt that is lost, as with a worker that stops, is dated by its grant.
+    Long dated = listed == null && attempt == task.attempts() ? task.startedAtMs() : listed;
+    long start =
+        requireNonNullElse(stream.startedAtMs(), requireNonNullElse(dated, TaskName.UNLISTED));
     // It may be of a run that a restore has forgotten, or of a further machine.
     boolean ranThere = ranOnDiskOf(call.sender().toString(), task, attempt);
-    boolean isOfTask =
-        stream.startedAtMs() == null ? ranThere : listed == null || listed.equals(start);
-    boolean unreported = listed == null && attempt == task.attempts();
+    boolean isOfTask = stream.startedAtMs() == null ? ranThere : listed == null || listed == start;
     if (stream.isHandedOver() && (!isOfTask || isSafe(task, stream))) {
       return FileCall.Result.DONE;
-    }
-    if (start == null && unreported) {
-      throw new ApiException(ApiError.Code.UNAVAILABLE, "its attempt's end is not recorded yet");
     }
     if (!ranThere && ranOnDiskOf(pool.self(), task, attempt)) {
       return FileCall.Result.failed(FileCall.Hitch.AWAY, "this stable peer has the first copy");
@@ -52,16 +50,12 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
     if (call.pieces().isEmpty()) {
       return FileCall.Result.of(List.of("wanted"));
     }
-    // An attempt that is lost, as with a worker that stops, is dated by its grant.
-    Long granted =
-        stream.mayRunAgain() && ranThere ? (unreported ? task.startedAtMs() : listed) : null;
     try {
-      if (granted != null) {
-        var _ = held.hold(task.lane(), stream, granted, call.pieces());
+      if (stream.mayRunAgain() && ranThere && dated != null) {
+        var _ = held.hold(task.lane(), stream, dated, call.pieces());
       }
-      if ((stream.isHandedOver() && !unreported && stores(task, stream, start, call.pieces()))
-          || held.hold(
-              task.lane(), stream, requireNonNullElse(start, TaskName.UNLISTED), call.pieces())) {
+      if ((stream.isHandedOver() && stores(task, stream, start, call.pieces()))
+          || held.hold(task.lane(), stream, start, call.pieces())) {
         return FileCall.Result.DONE;
       }
     } catch (IOException e) {
@@ -91,8 +85,7 @@ public record CopyHolder(HeldOutput held, @Nullable StoredOutput store, PoolFact
     }
   }
 
-  private boolean stores(
-      Task task, EndedStream stream, @Nullable Long start, List<Runner.Output> pieces) {
+  private boolean stores(Task task, EndedStream stream, long start, List<Runner.Output> pieces) {
     Result result = resultOf(task, stream);
     LongOutput named = result == null ? null : result.longOutput(stream.stream());
     try {

@@ -153,7 +153,7 @@ class SecondCopiesTest extends StoreCase {
   }
 
   @Test
-  void aFileThatADrainFindsCountsOnlyIfItsAttemptRanOnThatDiskAndHasEnded() throws IOException {
+  void aFileThatADrainFindsCountsOnlyIfItsAttemptRanOnThatDisk() throws IOException {
     var peer = new Stable("s", null);
     EndedStream found = EndedStream.handedOver("1", 1, STDOUT, "f", 9, null);
     List<Runner.Output> pieces = List.of(piece(0, 9, false));
@@ -165,8 +165,10 @@ class SecondCopiesTest extends StoreCase {
     peer.holder.serve(WORKER, own);
     assertThat(peer.read("a", 77, 0).bytes()).hasSize(9);
 
-    task = waitingAfter("'earlier_attempts': []");
-    assertThatThrownBy(() -> peer.holder.serve(WORKER, own)).hasMessageContaining("not recorded");
+    // Its end may be recorded only once its peer has left.
+    task = waitingAfter("'started_at_ms': 70");
+    peer.holder.serve(WORKER, own);
+    assertThat(peer.read("a", 70, 0)).isNotNull();
 
     task = task("1", "waiting", "'attempts': 2, 'peers': ['%1$s', '%1$s']".formatted(LIFE));
     peer.holder.serve(WORKER, own);

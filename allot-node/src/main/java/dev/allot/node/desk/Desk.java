@@ -59,6 +59,10 @@ public final class Desk {
   private final Log log;
   private final Semaphore strangers = new Semaphore(MOST_STRANGERS);
   private final Semaphore fileTurns = new Semaphore(FILE_TURNS, true);
+
+  /** Second copies must not wait behind calls that hang in the store. */
+  private final Semaphore holdTurns = new Semaphore(FILE_TURNS, true);
+
   private final LoadingCache<Long, Semaphore> turnsByDisk =
       CacheBuilder.newBuilder()
           .weakValues()
@@ -120,8 +124,8 @@ public final class Desk {
       } else {
         disksByLine.put(line, worker.disk());
       }
-      while (worker != null) {
-        serveNext(line, caller, worker);
+      for (boolean holds = false; worker != null; ) {
+        holds = serveNext(line, caller, worker, holds);
       }
     } catch (IOException _) {
       // The caller tries again.
@@ -152,25 +156,29 @@ public final class Desk {
     }
   }
 
-  private void serveNext(DeskLine line, X509Certificate caller, Credential worker)
+  /** Returns whether the line is one for second copies, which begins with a small one. */
+  private boolean serveNext(DeskLine line, X509Certificate caller, Credential worker, boolean held)
       throws IOException {
     int length = line.readLength(MOST_BYTES, IDLE);
     DeskCall small = length > SMALL_BYTES ? null : line.read(length, DeskCall.class, OF_TRANSFER);
     if (small != null && !(small instanceof DeskCall.UseFiles use && use.takesTurn())) {
       line.write(answer(small, caller, worker), OF_TRANSFER);
-      return;
+      return held;
     }
-    Semaphore own = turnsByDisk.getUnchecked(worker.disk());
+    boolean holds = held || small instanceof DeskCall.UseFiles(FileCall.HoldOutput _);
+    Semaphore own = turnsByDisk.getUnchecked(holds ? ~worker.disk() : worker.disk());
+    Semaphore all = holds ? holdTurns : fileTurns;
     own.acquireUninterruptibly();
-    fileTurns.acquireUninterruptibly();
+    all.acquireUninterruptibly();
     try {
       if (!line.channel.isActive()) {
         throw new IOException("it hung up");
       }
       DeskCall call = small != null ? small : line.read(length, DeskCall.class, OF_TRANSFER);
       line.write(answer(call, caller, worker), OF_TRANSFER);
+      return holds;
     } finally {
-      fileTurns.release();
+      all.release();
       own.release();
     }
   }

@@ -209,6 +209,11 @@ public final class DeskClient implements AutoCloseable {
       if (!members.isEmpty() && !members.contains(peer)) {
         throw new IOException("the pool suspects it");
       }
+      if (kept == null && call.call() instanceof FileCall.HoldOutput hold) {
+        // The desk gives a long call its turn unread, so it must know what the line is for.
+        var asking = new FileCall.HoldOutput(hold.sender(), hold.stream(), List.of());
+        var _ = exchange(line, new DeskCall.UseFiles(asking), OF_FILES);
+      }
       DeskCall.Verdict verdict = exchange(line, call, call.takesTurn() ? OF_FILES : OF_PROBE);
       idle.addFirst(new Idle(line, peer, own, System.nanoTime()));
       return verdict;
