@@ -43,4 +43,6 @@ Later the folders were looked at only after a call that had raised an event for 
 
 The program that goes with each task grew from 10,074 bytes to 10,933, and a call of 250 KB no longer fitted. Short names for its constants, and no repeated imports, brought it to 10,591.
 
-**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, so [its job stays open until then](bugs/a-follower-started-before-a-call-was-refused.md). A library's own settings have no baseline to compare with.
+**What is left.** A call that seeds a hidden generator itself is refused like one that draws. What the caller refuses has succeeded as a task, so [its job stays open until then](bugs/a-follower-started-before-a-call-was-refused.md).
+
+**Libraries' settings.** A trial compared all modules' globals before and after each of ten changes, with NumPy and PyTorch loaded. It saw four, and missed such as `np.seterr` and `csv.field_size_limit`, which are kept in C or in a context. Four of eight harmless calls, such as `re.compile`, looked like changes. One look at the 38,000 globals took 16 ms. So nothing was built.

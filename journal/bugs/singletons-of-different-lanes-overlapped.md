@@ -6,7 +6,7 @@ The author of [the lines](../lines-of-singletons.md) found both by reading. They
 
 **Cause.** Each lane had its own lines, as a line for the whole pool would let one team block another. Only the line knew a job's place.
 
-**Fix.** A line belongs to the lane or group of its sender's token, so it spans just the lanes in which that token could have cancelled the other job anyway. Groups have no shards, so shard 0 keeps all lines. `sbatch` reads its token's lane from `/v1/rights`, and waits by id only for namesakes of other lines. To wait by id for one of its own line could end in a cycle.
+**Fix.** A line belongs to the lane or group of its sender's token, so it spans just the lanes in which that token could have cancelled the other job anyway. It goes by that path, as a lane that gets children gets another id, which first split its line (lines-3). Groups have no shards, so shard 0 keeps all lines. `sbatch` reads its token's lane from `/v1/rights`, and waits by id only for namesakes of other lines. To wait by id for one of its own line could end in a cycle.
 
 Each queue now stores its place before its task is confirmed. In each new era, shard 0 gives no turn until every shard has had its queues join again. A job that is running then keeps the turn.
 

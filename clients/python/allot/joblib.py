@@ -72,9 +72,6 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
 
     def stop_call(self) -> None:
         self._runs -= 1
-        # Its calls are all there, however the program ends.
-        if self._executor and not self._runs:
-            self._executor._tracker.rest()
 
     def compute_batch_size(self) -> int:
         """A global generator moves on with each batch, so the clock must not size those."""

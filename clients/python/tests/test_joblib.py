@@ -10,7 +10,6 @@ import time
 import unittest
 from collections.abc import Iterator
 from contextlib import ExitStack
-from functools import partial
 from unittest import mock
 
 from allot import Executor, TaskRequest
@@ -59,13 +58,10 @@ class JoblibTest(PoolTestCase):
         self.assert_ctrl_c_cancels()
         self.assertEqual(list(other), [1])
 
-    def test_its_job_ends_with_each_run(self) -> None:
-        def has_succeeded(job: int) -> bool:
-            return any(j.id == job and j.state == "succeeded" for j in self.client.jobs("batch"))
-
-        for _ in range(2):
-            [job] = self.parallel(n_jobs=2)([self.delayed(os.getenv)("ALLOT_JOB_ID")])
-            wait_until(partial(has_succeeded, int(job)))
+    def test_its_job_stays_open_between_runs(self) -> None:
+        [number] = self.parallel(n_jobs=2)([self.delayed(os.getenv)("ALLOT_JOB_ID")])
+        [job] = (each for each in self.client.jobs("batch") if each.id == int(number))
+        self.assertTrue(job.open_parts)
 
     def test_every_argument_reaches_the_executor_or_is_refused(self) -> None:
         import joblib

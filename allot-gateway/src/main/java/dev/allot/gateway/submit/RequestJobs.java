@@ -669,10 +669,10 @@ public final class RequestJobs {
     }
     String line = member.spec.job().singleton();
     if (line != null) {
-      String path = scopes.apply(member.spec.sender());
-      Lane scope =
-          path.isEmpty() ? lanes.get(Lane.ROOT) : requireNonNullElse(lanes.open(path), member.lane);
-      after.add(Dependency.on(JobRef.named(scope, line), WaitKind.TURN, 0, Naming.BY_ID, false));
+      // By its path, as a lane that gets children gets another id.
+      String name = scopes.apply(member.spec.sender()) + "\n" + line;
+      after.add(
+          Dependency.on(JobRef.named(member.lane, name), WaitKind.TURN, 0, Naming.BY_ID, false));
     }
     TaskSpec spec =
         !(member.meanings.isEmpty() && member.sources.isEmpty()) ? resolved(member) : member.spec;

@@ -323,7 +323,8 @@ public final class Gates {
     }
     Dependency line = Singletons.lineOf(awaitedBy(queue.row()));
     if (line != null) {
-      conditions.add(conditionOf(WaitKind.TURN, List.of(line.job())));
+      conditions.add(
+          conditionOf(WaitKind.TURN, List.of(line.job().substring(line.job().indexOf('\n') + 1))));
     }
     return "It starts once " + String.join(", and once ", conditions) + ".";
   }

@@ -546,7 +546,7 @@ public final class JobRecord {
       case SUCCESS -> failure() != null || state() == Job.State.SUCCEEDED;
       case END, FAILURE -> over();
       case EACH -> whole() || state().ended();
-      case TURN -> !awaitsTasks();
+      case TURN -> !awaitsTasks() || abandoned;
       case INPUT -> false;
     };
   }

@@ -17,6 +17,7 @@ import dev.allot.shard.model.Letter;
 import dev.allot.shard.state.ShardState;
 import dev.allot.shard.store.RowKeys;
 import dev.allot.shard.store.ShardBatch;
+import dev.allot.spec.WaitKind;
 import dev.allot.view.Setbacks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -278,7 +279,9 @@ public final class RecordStore {
             && record.overOn(state::mayHaveLostResults);
     if (record.followers > 0
         && (itemsKnown
-            || (before != null && before.awaitsTasks() && !record.awaitsTasks())
+            || (before != null
+                && !before.hasVerdictOn(WaitKind.TURN)
+                && record.hasVerdictOn(WaitKind.TURN))
             || caughtUp
             || (moved && (record.state().ended() || record.failure() != null)))) {
       mail.post(state.shard, new Letter.Notify(record.ref, 0, 0));

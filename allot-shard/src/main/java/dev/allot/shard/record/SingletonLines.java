@@ -30,7 +30,7 @@ public final class SingletonLines {
   private static final int PER_PAGE = 200;
 
   /** Its head has the last place that was given, and the last era in which all have joined. */
-  private static final JobRef ALL = new JobRef(Lane.ROOT, 0, "", JobRef.UNNUMBERED);
+  private static final JobRef ALL = named("");
 
   /** The place whose queues may start, in that era. */
   @Since(8)
@@ -65,7 +65,7 @@ public final class SingletonLines {
 
   public void receive(int shard, Letter.JoinLine join) {
     Letter.Follow asked = join.asked();
-    JobRef line = asked.on().ref();
+    JobRef line = named(asked.on().job());
     byte[] placeKey = RowKeys.placeInLine(line, asked.follower().id());
     Place place = batch.get(placeKey, Place.class);
     if (place == null) {
@@ -90,6 +90,11 @@ public final class SingletonLines {
     } else {
       lookAtFirst(line);
     }
+  }
+
+  /** A line's name has its scope. The lane in a letter says only whose work that is. */
+  private static JobRef named(String line) {
+    return new JobRef(Lane.ROOT, 0, line, JobRef.UNNUMBERED);
   }
 
   private long nextPlace() {
@@ -137,7 +142,7 @@ public final class SingletonLines {
   }
 
   public void receive(int shard, Letter.LeaveLine leave) {
-    JobRef line = leave.line();
+    JobRef line = named(leave.line().job());
     byte[] placeKey = RowKeys.placeInLine(line, leave.jobId());
     Place place = batch.get(placeKey, Place.class);
     if (place == null) {

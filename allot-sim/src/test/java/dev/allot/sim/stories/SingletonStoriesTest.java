@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.allot.api.ApiError;
+import dev.allot.api.Job;
+import dev.allot.api.JobClose;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
@@ -175,6 +177,30 @@ class SingletonStoriesTest {
     stage.world.runForMs(2_000);
 
     assertThat(turns()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void butNotOnceItsSenderHasGivenItUp() {
+    stage.send(job(0, 1, 100), new OpenPart("a", "j0", "p", 1L, false));
+    stage.submit(job(1, 1, 100));
+    stage.world.runForMs(2_000);
+    stage.<List<Job>>call((api, reply) -> api.closeJob(new JobClose("a", "j0", null, true), reply));
+    stage.world.runForMs(2_000);
+
+    assertThat(turns()).containsExactly(0, 1);
+  }
+
+  @Test
+  void aLineOutlastsItsLanesBecomingAGroup() {
+    Caller team = Caller.ADMIN.narrowedTo(null, "a");
+    stage.submit(job(0, 1, 5_000), team);
+    Map<String, Lanes.Node> children = Map.of("x", Stage.lane(1));
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, null, children)));
+    stage.submit(
+        List.of(TaskRequest.builder("a/x").job("j1").sleepMs(10L).singleton("line").build()), team);
+    stage.world.runForMs(10_000);
+
+    assertThat(turns()).containsExactly(0, 1);
   }
 
   @Test
