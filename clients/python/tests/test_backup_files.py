@@ -382,6 +382,8 @@ class BackupFilesTest(unittest.TestCase):
             self.allot("backup", backup)
             pool.backup(self.folder / backup)
         self.assertEqual(len(objects_of(self.folder / "kept.backup")), 3)
+        pool.backup(self.folder / "nightly", files=False)
+        pool.backup(self.folder / "nightly")
 
         for file in (self.folder / "data/w").rglob("*.[12].out"):
             file.unlink()
@@ -394,6 +396,28 @@ class BackupFilesTest(unittest.TestCase):
         # A pool that is restored elsewhere has never heard of that worker.
         self.restore("new")
         self.allot("backup", "of-the-restored")
+
+    def test_what_an_old_task_prints_after_a_restore_is_missed_while_its_peer_is_down(self) -> None:
+        pool = self.found(store=False)
+        [old] = pool.submit([TaskRequest("a", ["seq", "30000"], needs=["w"])])
+        assert old.id
+        self.allot("backup", "first")
+        self.destroy()
+        self.start(store=False)
+        self.allot("restore", "first", "--key", "key")
+        self.allot("resume", "--yes")
+        addresses = free_addresses(2)
+        self.start_worker(self.client(), addresses)
+        self.allot("logs", "--follow", old.id)
+        self.peers[-1].kill()
+        deadline = time.monotonic() + 120
+        while addresses[0] in self.allot("peers", "--json"):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(1)
+        for copy in self.folder.glob("data/*/tasks/held-output/*/*"):
+            copy.unlink()
+
+        self.assertIn(old.id, self.allot("backup", "second", code=1))
 
     def test_output_outlasts_the_drain_of_its_worker_and_of_the_holder_of_its_copy(self) -> None:
         pool = self.found(store=False)

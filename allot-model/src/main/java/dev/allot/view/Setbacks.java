@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param attemptsSkipped at least this much is added to {@code ALLOT_FENCE}; see {@link
  *     ShardRestore}
  * @param firstJobId where job ids go on, until the pool goes back again
+ * @param restoredAtMs when the pool was founded on a backup. It knows no peer from before.
  */
 @Since(7)
 public record Setbacks(
-    List<Setback> unconfirmed, int attemptsSkipped, @Nullable FirstJobId firstJobId) {
-  public static final Setbacks NONE = new Setbacks(List.of(), 0, null);
+    List<Setback> unconfirmed,
+    int attemptsSkipped,
+    @Nullable FirstJobId firstJobId,
+    @Since(8) @Nullable Long restoredAtMs) {
+  public static final Setbacks NONE = new Setbacks(List.of(), 0, null, null);
 
   /** A shard takes it once, and only in that era. */
   @Since(7)
@@ -36,7 +40,12 @@ public record Setbacks(
                 Stream.of(merged))
             .toList(),
         attemptsSkipped,
-        null);
+        null,
+        restoredAtMs);
+  }
+
+  public Setbacks restoredAt(@Nullable Long wallMs) {
+    return new Setbacks(unconfirmed, attemptsSkipped, firstJobId, wallMs);
   }
 
   private static Setback spanning(Setback earlier, Setback later) {
@@ -70,14 +79,15 @@ public record Setbacks(
                             each.atMs()))
             .toList(),
         attemptsSkipped,
-        firstJobId);
+        firstJobId,
+        restoredAtMs);
   }
 
   public Setbacks skippingAtLeast(int attempts) {
-    return new Setbacks(unconfirmed, Math.max(attemptsSkipped, attempts), firstJobId);
+    return new Setbacks(unconfirmed, Math.max(attemptsSkipped, attempts), firstJobId, restoredAtMs);
   }
 
   public Setbacks confirmed(@Nullable FirstJobId first) {
-    return new Setbacks(List.of(), attemptsSkipped, first);
+    return new Setbacks(List.of(), attemptsSkipped, first, restoredAtMs);
   }
 }

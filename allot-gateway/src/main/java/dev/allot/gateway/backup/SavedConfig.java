@@ -51,8 +51,10 @@ public record SavedConfig(
     Revision awaiting =
         awaitedBy(first, IntStream.range(0, first.shardCount()).boxed().toList())
             .with(
-                first.setbacksWith(
-                    new Setback(Setback.Cause.RESTORE, List.of(), takenAtMs, stamp.atMs())));
+                first
+                    .setbacksWith(
+                        new Setback(Setback.Cause.RESTORE, List.of(), takenAtMs, stamp.atMs()))
+                    .restoredAt(first.level() >= 8 ? stamp.atMs() : null));
     return new Founding.OnBackup(
         first.revise(id, ConfigDiff.recorded(first, awaiting, stamp)),
         epoch + random.nextLong(EPOCH_LEAP, 2 * EPOCH_LEAP));

@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +50,13 @@ final class BackupLookup {
   /** Output that no member gave, with the peer that printed it. */
   private final Map<String, Printer> denied = new ConcurrentHashMap<>();
 
-  private record Printer(PeerId peer, TaskId task, long acceptedAtMs) {
-    /** A restored pool has never heard of the peers on which its old tasks ran. */
+  private record Printer(PeerId peer, TaskId task, long acceptedAtMs, long startedByMs) {
+    /** A restored pool has never heard of the peers of the attempts that its backup had. */
     boolean leftWithAnEarlierPool(View view) {
-      return task.ref().queue() < view.poolConfig().restoredInEra(task.shard())
-          && Stream.concat(view.members().stream(), view.gone().stream())
-              .noneMatch(known -> known.id().mayShareDiskWith(peer));
+      Long restoredAtMs = view.poolConfig().setbacksOrNone().restoredAtMs();
+      return restoredAtMs != null
+          && startedByMs < restoredAtMs
+          && task.ref().queue() < view.poolConfig().restoredInEra(task.shard());
     }
   }
 
@@ -208,10 +210,20 @@ final class BackupLookup {
   private void deny(String key, Task task, int attempt) {
     String peer = task.peerOf(attempt);
     if (peer != null) {
+      // A task lists only its last ten attempts.
+      long startedByMs =
+          IntStream.rangeClosed(attempt, task.attempts())
+              .mapToObj(task::startOf)
+              .filter(atMs -> atMs != null && atMs > 0)
+              .findFirst()
+              .orElse(Long.MAX_VALUE);
       denied.put(
           key,
           new Printer(
-              PeerId.parse(peer), requireNonNull(TaskId.parse(task.id())), task.acceptedAtMs()));
+              PeerId.parse(peer),
+              requireNonNull(TaskId.parse(task.id())),
+              task.acceptedAtMs(),
+              startedByMs));
     }
   }
 
