@@ -118,8 +118,10 @@ From level 8 a shard reports the age of its oldest run. While that is under twic
 
 | Seconds on three real peers, as above | The least | 0.9.0 | Held | Now |
 | --- | --- | --- | --- | --- |
-| One lane, 1 s; 0.1 s | 2; 1 | 3.0; 1.4 | 3.9; 2.3 | 3.5; 1.4 |
-| Two lanes together, 1 s; 0.1 s | 2; 1 | 2.2; 2.2 | 6.2; 4.5 | 6.1; 1.4 |
+| One lane, 1 s; 0.1 s | 2; 1 | 3.0; 1.4 | 3.9; 2.3 | 3.6 to 4.6; 1.6 to 2.1 |
+| Two lanes together, 1 s; 0.1 s | 2; 1 | 2.2; 2.2 | 6.2; 4.5 | 3.7 to 4.3; 1.6 to 1.8 |
+
+The last column has two runs each, on crowded cores.
 
 - **A fixed 200 ms for launching lost.** A lane that was sure of 10 slots, with one long task in ten, began 61 long ones before the first counted as old.
 - **The usual length alone lost** on real peers, where it was still that of the lane's last job. The time until the first end now counts too.
@@ -127,11 +129,15 @@ From level 8 a shard reports the age of its oldest run. While that is under twic
 
 Those 18 surges were projected from 22 s on 400 workers, where the smallest team is due 11 slots. The worst team was over 5% off in three, and 9% at most.
 
+## The guard
+
+Of the fresh workloads 9410001 to 9410500, **14 (2.8%) fail** by the mended judge, and 17 by either. Nine leave a backlog under half its due, and were not traced. One later change touches only shared caps, so the 27 workloads that have one were run again, and the same three failed. Seeds 77001 to 77200 had 16 failures just before these mends, and were not run again as a whole. So the fall from 6% may be partly the draw.
+
 ## Credited as they end
 
 The real run's lengths were not kept, so we drew 1,000 sets like them. A perfect scheduler holds each team at exactly its share of 32,000 slots from the first second. By the tasks that end within ten minutes, its worst team is 5.5% off in the median, and 4.2 to 7.7% in nine draws of ten. It is within 5% in 28% of them, so the guarantee does not cover this load.
 
-But it is 9.3% off in only 0.6% of the draws. So chance explains over half of the real figure, and probably not all.
+But it is 9.3% off in only 0.6% of the draws. So the real figure is rare for chance alone, and one run cannot tell whether it was bad luck. In the simulator we could compare on the same draws, in one run of 3,200 slots. The worst team was 14.4% off under allot, and 15.8% under the perfect scheduler. The errors were as large on average, went together with a correlation of 0.8, and did not lean against small teams. So we found no cause but chance.
 
 ## What no scheduler can do
 

@@ -46,3 +46,5 @@ Three lanes ran on five stable peers and three workers, in eight seeds each with
 The last keeps nothing for each shard, so nothing is lost when a trickle leaves one. `norDoesAPeerThatJoins` and `norDoesAnOwnerThatComesBack` were expected to fail, and pass. page-2 was seen once on real peers, and was not run again.
 
 **Cost.** The error now leans low: over the 80 s around a fault, a lane's due was 94 to 102% of what it got, where it was 97 to 112%. With three of five peers down for 12 s, every design gave steps from 0 to twice the due.
+
+On real peers, a model tester later saw a lone lane's due 3% low after four kills, and 23% low after ten double faults. That is not mended.
