@@ -215,8 +215,11 @@ public final class Router {
       return;
     }
     PeerId next = relay.hops() < MAX_HOPS ? nextHop(relay.to()) : relay.to();
-    // The way around a broken link may have others, so it may have to try every stable peer.
-    boolean triedAll = relay.hops() > MAX_HOPS + 1 + view.roster().stable().size();
+    // A worker stays a member while it reaches any one stable peer, so each may have to be tried.
+    Member target = view.member(relay.to());
+    boolean anyMayReachIt = target != null && target.workerOnly() && inTouch.getAsBoolean();
+    boolean triedAll =
+        relay.hops() > MAX_HOPS + (anyMayReachIt ? 1 + view.roster().stable().size() : 2);
     PeerId way = triedAll ? next : working(next, relay.to(), from, relay.hops() >= MAX_HOPS);
     transmit(way, relay(relay.from(), relay.to(), relay.hops() + 1, way, next, relay.body()));
   }
