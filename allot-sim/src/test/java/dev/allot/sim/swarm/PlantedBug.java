@@ -280,7 +280,7 @@ enum PlantedBug {
       new Patch("replication/recovery/Survey", "free.remove(at)", "free.get(at)")),
   WRITE_A_BATCH_THAT_CANNOT_BE_SENT(
       "shard/store/ShardBatch",
-      "uncommittedBytes() < MAX_UNCOMMITTED_BYTES",
+      "hasRoom() && bytes < MAX_DEFERRABLE_BYTES",
       "true",
       Promise.PROGRESS),
   START_THE_FIRST_MEMBER_ALONE(
