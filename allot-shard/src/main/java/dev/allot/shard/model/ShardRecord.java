@@ -64,10 +64,6 @@ public record ShardRecord(
     lastExpired = requireNonNullElse(lastExpired, ResultBlock.Mark.NONE);
   }
 
-  public int entries() {
-    return queues.size() + claims.size();
-  }
-
   /** The record after this one, if only those queues and claims go. */
   public ShardRecord thenRemoving(List<Long> shelved, List<TaskRef> closed) {
     return copy()

@@ -141,7 +141,7 @@ public final class Journal {
     byte[] row = Codec.PLAIN.encode(changes);
     outdated |= !changes.retiredLanes().isEmpty() || row.length > MAX_RECORD_BYTES;
     if (snapshot == null && (outdated || bytesUntilSnapshot <= 0)) {
-      if (state.queues.size() + state.claims.size() <= ClaimPages.ENTRIES) {
+      if (!PagedSnapshot.isNeededFor(state)) {
         startOver(List.of(state.snapshot(sequence)), 0);
         return changes;
       }

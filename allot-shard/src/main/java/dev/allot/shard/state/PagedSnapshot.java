@@ -1,6 +1,7 @@
 package dev.allot.shard.state;
 
 import dev.allot.shard.model.Claim;
+import dev.allot.shard.model.QueueKey;
 import dev.allot.shard.model.QueueRow;
 import dev.allot.shard.model.ShardRecord;
 import dev.allot.shard.queue.TaskQueue;
@@ -18,6 +19,8 @@ import java.util.Set;
  * is written again in a later one, and what ends is struck out by the record after the snapshot.
  */
 final class PagedSnapshot {
+  private static final int HEAP_BYTES_OF_AN_ENTRY = 4 << 10;
+
   private final ShardState state;
   private final ClaimPages pages;
   private final boolean pagesQueues;
@@ -42,11 +45,24 @@ final class PagedSnapshot {
       shelved.addAll(changes.shelvedQueues());
       changes.queues().forEach(row -> queuesLeft.add(row.id()));
     }
-    int until = toTheEnd ? 0 : Math.max(0, left() - changes.entries() - ClaimPages.ENTRIES);
-    while (left() > until) {
+    int weight =
+        changes.claims().size()
+            + changes.queues().stream().mapToInt(row -> weightOf(row.key())).sum();
+    for (; left() > 0 && (toTheEnd || weight > -ClaimPages.ENTRIES); weight -= ClaimPages.ENTRIES) {
       writePage();
     }
     return left() == 0;
+  }
+
+  static boolean isNeededFor(ShardState state) {
+    return state.claims.size()
+            + state.queues.values().stream().mapToLong(queue -> weightOf(queue.key())).sum()
+        > ClaimPages.ENTRIES;
+  }
+
+  /** In entries of a page. A queue's hosts or waits may be long. */
+  private static int weightOf(QueueKey queue) {
+    return 1 + queue.heapBytes() / HEAP_BYTES_OF_AN_ENTRY;
   }
 
   private int left() {
@@ -60,6 +76,7 @@ final class PagedSnapshot {
       TaskQueue queue = queuesLeft.isEmpty() ? null : state.queues.get(queuesLeft.removeFirst());
       if (queue != null) {
         queues.add(queue.row());
+        entry += weightOf(queue.key()) - 1;
       } else if (!claimsLeft.isEmpty()) {
         Claim claim = state.claims.get(claimsLeft.removeFirst());
         if (claim != null) {

@@ -424,7 +424,18 @@ public final class ShardState {
     queue.lanePart.follow(previous, next, queue.lanePart.shapeOf(queue), loop);
     queue.lanePart.waiting().countRunning(queue, loop.nowMs());
     changedClaims.add(task);
+    // A top-up changes nothing in the queue's row, which may be large.
+    boolean rowStands =
+        previous != null
+            && next != null
+            && !changedQueues.contains(queue)
+            && previous.number() == next.number()
+            && previous.state() == Claim.State.RUNNING
+            && next.state() == Claim.State.RUNNING;
     changed(queue);
+    if (rowStands) {
+      changedQueues.remove(queue);
+    }
     if (previous != null && previous.state() == Claim.State.CANCELLED && queue.stopping == 0) {
       onStopped.accept(queue);
     }
@@ -545,6 +556,7 @@ public final class ShardState {
     return wholeEraUnsaved
         || closings.unsaved()
         || !changedQueues.isEmpty()
+        || !changedClaims.isEmpty()
         || !changedLaneParts.isEmpty()
         || !shelvedQueues.isEmpty()
         || !retiredLanes.isEmpty()

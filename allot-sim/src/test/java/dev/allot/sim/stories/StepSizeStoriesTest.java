@@ -440,6 +440,23 @@ class StepSizeStoriesTest {
         .startsWith("is held up by its work on shard 0");
   }
 
+  @Test
+  @Tag("sweep")
+  void manyJobsWithLongListsOfHostsRunAndAreToppedUp() {
+    List<String> hosts =
+        IntStream.range(0, 200).mapToObj("rack-of-a-long-name-%05d"::formatted).toList();
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 500));
+    Lists.partition(tasks(1_200, i -> task("j" + i, 1).sleepMs(600_000L).excludeHosts(hosts)), 50)
+        .forEach(stage::submit);
+    stage.world.runForMs(1_000);
+
+    StepMeter meter = new StepMeter(stage.world);
+    stage.world.runForMs(30_000);
+
+    assertThat(stage.running()).hasSize(1_200);
+    assertThat(meter.largestBytes()).as("their queues take 6 MB").isLessThan(3 << 20);
+  }
+
   private static Map<String, String> largeEnv(int task) {
     return Map.of(
         "A", "%06d".formatted(task).repeat(20_000), "B", "%06d".formatted(task).repeat(20_000));
