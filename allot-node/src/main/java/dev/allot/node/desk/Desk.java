@@ -121,10 +121,11 @@ public final class Desk {
       Credential worker = holderOf(caller);
       if (worker == null) {
         serveOnce(line, caller);
-      } else {
-        disksByLine.put(line, worker.disk());
+        return;
       }
-      for (boolean holds = false; worker != null; ) {
+      disksByLine.put(line, worker.disk());
+      boolean holds = false;
+      while (true) {
         holds = serveNext(line, caller, worker, holds);
       }
     } catch (IOException _) {
