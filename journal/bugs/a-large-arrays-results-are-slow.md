@@ -10,6 +10,6 @@
 
 **What failed.** Four times as many results for each copy of the arguments would have made the cancel write a quarter as much. But a reader of the feed gets whole blocks, and a story that bounds its page failed.
 
-**What is left.** A rerun, and a listing as JSON, still carry each request. They have no test, as it is a matter of speed.
+**What is left.** A rerun, and a listing as JSON, still carry each request. For 2,000 elements that took 20 and 8 s, and another lane waited at most 0.3 s. They have no test, as it is a matter of speed.
 
 **Test.** `ArrayStoriesTest.aBriefListingOfTheirResultsLeavesTheArgumentsOut`, which fails without the fix. The earlier answer has none.

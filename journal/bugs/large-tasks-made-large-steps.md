@@ -10,4 +10,6 @@
 
 **What is left.** A replica that has fallen behind writes up to 48 MiB of patch in one step, as half a patch would be of no use if its source died. The swarm's meter leaves those steps out.
 
+**A planted bug** that takes away the limit of 12 MiB was then no longer caught, as the new limit made it harmless. It now takes away both.
+
 **Tests.** `StepSizeStoriesTest.manyLargeTasksStartAndEndAtOnce`, whose largest step was 8.4 MB without the fix. The swarm fails any other step of over 8 MiB. With the fault of large tasks forced on 100 seeds, and both limits still at 1 MiB, the largest was 4.6 MB.
