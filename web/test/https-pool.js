@@ -78,6 +78,7 @@ export async function startHttpsPool(test) {
   test.after(() => browser.close());
 
   return {
+    folder,
     peers,
     token,
     browser,

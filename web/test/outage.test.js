@@ -1,12 +1,14 @@
 // Peers that die, seen over HTTPS.
 
 import assert from "node:assert/strict";
+import { rm } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import { find, follow, inspect, openTab, row, see, signIn } from "./browser.js";
 import { startHttpsPool } from "./https-pool.js";
 
 test("the page tells the truth as first one peer dies, and then most", async (t) => {
-  const { peers, token, browser, allot } = await startHttpsPool(t);
+  const { folder, peers, token, browser, allot } = await startHttpsPool(t);
   const [own, first, ...others] = peers;
   const page = await openTab(t, browser, own.url, token);
   await signIn(page, token);
@@ -54,8 +56,16 @@ test("the page tells the truth as first one peer dies, and then most", async (t)
     },
   );
 
-  await t.test("output on its disk is not said to be gone", async () => {
+  await t.test("output on its disk is shown from its second copy", async () => {
     await find(page, finished);
+    await see(page.getByLabel("Standard output"), /\b10000\s+10001\b/);
+  });
+
+  await t.test("with no second copy, it is not said to be gone", async () => {
+    for (const index of peers.keys()) {
+      await rm(join(folder, `peer-${index}/tasks/held-output`), { recursive: true, force: true });
+    }
+    await page.reload();
     const output = page.getByLabel("Standard output");
     await see(output, "20000");
     assert.deepEqual(await output.getByText("not kept").allInnerTexts(), []);
