@@ -56,6 +56,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
 | | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
 | | `scancel JOB.STEP` is refused. | `test_steps.py` |
+| lines-4 | [A child's throwaway file fails its call.](a-child-missed-the-programs-files.md) | `test_surroundings.py` |
+| lines-5 | [A step keeps its turn against a higher priority.](lower-items-that-came-later-were-passed.md) | `LostOrderStoriesTest` |
 | keeper-9 | [A singleton and a rerun wait for each other after a restore.](singletons-of-different-lanes-overlapped.md) | `SingletonStoriesTest` |
 | turns-14, in part | [A clean exit can fail an executor's job.](exit-failed-an-executors-job.md) | `test_executor_job.py` |
 

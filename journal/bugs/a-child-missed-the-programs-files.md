@@ -12,4 +12,4 @@ A model tester found it in 0.9.0, and [the first mend](calls-lost-their-working-
 
 **What is left.** On tmpfs, a trial found no miss remembered. Linux before 5.12 lacks the flag. Names above the folder, and beyond the 4,000 bytes, are not sent, and Linux may forget a miss when it is short of memory.
 
-**Tests.** An expected failure in `test_surroundings.py` is now a plain test. `test_or_above_it` is expected to fail.
+**Tests.** An expected failure in `test_surroundings.py` is now a plain test. Two more are expected to fail: one for a file above the folder, and one for a child's throwaway (lines-4).

@@ -6,7 +6,7 @@ A model tester of jobs found these in [the new lines](../lines-of-singletons.md)
 
 **Cause.** A job stood in line only while it had unfinished tasks. A request's jobs reach their shards at once. A singleton never counted as a task whose waits are over.
 
-**Fix.** A queue that has ended asks its job's home, and leaves the line once the job is whole or given up. At first only a cancel counted as that, and a second tester showed an abandoned job that kept its turn. Two jobs of one line in a request are refused. A singleton that already has tasks may put one more on each shard of a lane that is full of waiting followers.
+**Fix.** A queue that has ended asks its job's home, and leaves the line once the job is whole or given up. At first only a cancel counted as that, and a second tester showed an abandoned job that kept its turn. Two jobs of one line in a request are refused. The Python client refuses them in one `submit` too, as it would keep the first open while the second filled the lane (lines-6). The Java client does not yet. A singleton that already has tasks may put one more on each shard of a lane that is full of waiting followers.
 
 **Cost.** A turn passes two letters later. A singleton whose sender died keeps its line waiting until `allot job close`, as it does its followers.
 

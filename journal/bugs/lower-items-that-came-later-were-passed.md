@@ -10,4 +10,6 @@ A model tester of jobs found both.
 
 **Cost.** Each such request costs a letter, also for a job with no limit.
 
+**What is left.** A later task of a higher priority recalls no permit (lines-5), as a job's record knows no priorities. No mend was tried. `soDoesAHigherPriority` is expected to fail.
+
 **Tests.** `alsoBeforeOneThatHasItsTurnAndNoSlot` and `andOnAShardThatHadNoneOfTheirJob` in `LostOrderStoriesTest`.

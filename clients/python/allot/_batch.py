@@ -5,6 +5,7 @@ import json
 import logging
 import re
 import secrets
+from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 from itertools import chain
@@ -43,6 +44,7 @@ def submit(
     call = _Call(transport, Parts(unclosed))
     try:
         if isinstance(tasks, Collection):
+            deque(_one_job_in_each_line(tasks), maxlen=0)
             requests = _split(enumerate(tasks))
             first = next(requests, [])
             if len(first) < len(tasks) and any(task.awaited_jobs for task in tasks):
@@ -53,7 +55,7 @@ def submit(
             if len(first) < len(tasks) or unclosed:
                 call.parts.expect(tasks)
         else:
-            requests = _split(call.parts.stream(map(_as_it_is, tasks)))
+            requests = _split(call.parts.stream(map(_as_it_is, _one_job_in_each_line(tasks))))
         for bodies in requests:
             call.close_ended()
             call.send(bodies)
@@ -70,6 +72,16 @@ def submit(
         else:
             taken_keys[job] = key
     return [call.outcomes[place] for place in range(len(call.outcomes))]
+
+
+def _one_job_in_each_line(tasks: Iterable[TaskRequest]) -> Iterator[TaskRequest]:
+    """The first would stay open, with the turn, while the second filled the lane."""
+    jobs: dict[str, object] = {}
+    for task in tasks:
+        if task.singleton and jobs.setdefault(task.singleton, job := (task.lane, task.job)) != job:
+            cause = f"two jobs have '{task.singleton}'; send each by a call of its own"
+            raise AllotError("invalid", f"singleton: {cause}")
+        yield task
 
 
 def _as_it_is(task: TaskRequest) -> TaskRequest:

@@ -56,6 +56,13 @@ class PartsTest(unittest.TestCase):
         self.client.submit([LARGE, replace(LARGE, job="k")])
         self.assertEqual(["parts" in request for request in self.requests], [False] * 3)
 
+    def test_two_jobs_of_one_singleton_are_refused(self) -> None:
+        first = replace(LARGE, singleton="db")
+        tasks = [first, first, first, replace(first, job="k")]
+        self.assertRaisesRegex(AllotError, "singleton", self.client.submit, tasks)
+        self.assertEqual(self.requests, [])
+        self.assertRaisesRegex(AllotError, "singleton", self.client.submit, iter(tasks))
+
     def test_a_lists_job_is_open_in_all_its_lanes_until_its_last_request(self) -> None:
         self.client.submit([LARGE, LARGE, replace(LARGE, lane="b"), replace(LARGE, job=None)])
         self.assertEqual(self.open_after_each_request(), [["a/j", "b/j"]] * 2 + [[]] * 2)

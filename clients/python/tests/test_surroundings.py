@@ -151,8 +151,16 @@ class SurroundingsTest(SharingTestCase):
                 executor.submit(ask).result(PATIENCE_S)
             self.assertRaises(AllotError, next, executor.map(operator.call, [ask, int] * 40))
 
+    @unittest.expectedFailure  # Linux remembers a name that was removed as one that was missed.
+    def test_but_none_whose_child_only_has_a_throwaway_of_the_same_name(self) -> None:
+        if not remembers_misses(self.folder):
+            self.skipTest("it needs Linux 5.12, and a file system that caches missing names")
+        Path("scrap").touch()
+        future = self.executor().submit(os.system, "echo >scrap; rm scrap")
+        self.assertIsNone(future.exception(PATIENCE_S))
+
     @unittest.expectedFailure  # Only the names of the program's own folder go with a task.
-    def test_or_above_it(self) -> None:
+    def test_a_child_is_also_refused_for_a_file_above_it(self) -> None:
         Path("settings").touch()
         os.chdir("data")
         future = self.executor().submit(subprocess.call, ["perl", "-e", "exit !-e '../settings'"])

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ways in which a job that runs one task at a time used to lose the order of its items. */
 class LostOrderStoriesTest {
@@ -88,6 +89,23 @@ class LostOrderStoriesTest {
     stage.submit(items(STEP).subList(0, 2));
 
     assertAllRunInOrder();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a job's record knows no priorities, so no permit is recalled for one",
+      withExceptions = AssertionError.class)
+  void soDoesAHigherPriority() {
+    stage.submit(64, STEP.toBuilder().job(null).maxRunning(null).sleepMs(5_000L).build());
+    stage.world.runForMs(1_000);
+    stage.submit(List.of(STEP.withKey("j:1")));
+    stage.world.runForMs(1_000);
+    stage.submit(List.of(STEP.toBuilder().key("j:2").priority(5).build()));
+    stage.world.runForMs(10_000);
+
+    assertThat(PipelineStage.runsOf(stage, "j"))
+        .map(run -> run.request().key())
+        .containsExactly("j:2", "j:1");
   }
 
   @Test
