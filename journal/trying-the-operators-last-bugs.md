@@ -37,7 +37,7 @@ A shell that stays as the JVM's parent could hold the signal back, but every pid
 
 ## Checks of the earlier mends
 
-**The testers' scripts** ran once each at 0d140cf53, on three shared cores, and so did each control. All 36 runs held: keys-1 to keys-10, and steward-1, 3, 4, 5, 7, 8, 10 and 12. With the later mends, keeper-4, 6 and 7 held once each, with their controls.
+**The testers' scripts** ran once each at 0d140cf53, on three shared cores, and so did each control. All 36 runs held: keys-1 to keys-10, and steward-1, 3, 4, 5, 7, 8, 10 and 12. With the later mends, keeper-4, 6 and 7 held once each, with their controls, and keeper-5 without. Fault seeds 1 to 200 passed.
 
 **Planted bugs.** The Python tests of backups had never been seen to fail, so we put their bugs back.
 

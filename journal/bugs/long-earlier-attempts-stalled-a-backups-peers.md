@@ -8,4 +8,4 @@
 
 **Fix.** `StoredOutput.readWhole` reads a stream once, and looks at each object's size before it does.
 
-**Test.** `StoredOutputTest.aCallForSmallObjectsLoadsNoLongOutputThatOnePointsTo`.
+**Test.** `StoredOutputTest.aCallForSmallObjectsLoadsNoLongOutputThatOnePointsTo`, which uses the new call, and so could not run before. The tester's script held in one run on three cores: the backup took 79 s, and the slowest submission 0.7 s, where the script allows 1 s. Its control was not run again.

@@ -20,7 +20,7 @@ It was a known issue of 0.7.0, and a story in the simulator showed it.
 
 "No rule can tell" was wrong. Since sick workers are [found](../sick-workers.md), each assignment says whether its lane's commands work elsewhere. So a peer on trial now also counts as unfit if six commands have failed quickly, one of them of such a lane, and none has worked in this process. It needs no new message, and so works at level 7.
 
-`norDoesOneWhoseCommandsStartAndThenFail` was expected to fail, and passes. Two new stories guard the other side: a team whose commands all fail, and one of whose commands 95% fail, hold up no roll. None of this was run on real peers.
+`norDoesOneWhoseCommandsStartAndThenFail` was expected to fail, and passes. Two new stories guard the other side: a team whose commands all fail, and one of whose commands 95% fail, hold up no roll. On real peers, a roll of four workers with one slot each halted after the third, in two runs, and the control reached all four. A roll does not wait for a worker's first commands, so those that follow at once are reached too. We did not trace why it was two more, and not one.
 
 The cost is that a sound worker which gets six bad commands first holds its place in the roll, until a minute after a command has worked there, or ten minutes after the last failure.
 
