@@ -63,3 +63,11 @@ The SIGTERM was not planned. The command that started the stable peers left a pi
 ## A second question
 
 That roll restarted one build. Does a pool of 0.9.0 roll to this code at the same size, under load and with its long tasks kept? And do the mends of the first two findings hold there?
+
+The same machines and load ran 0.9.0 for 75 s, and then `allot restart --all` rolled them to a677cfe87. It cost about 145 core-hours. These hosts were more crowded: the stable peers lost 3 to 45% of their CPU, a bare call took 9 ms where it had taken 2.4, and the steady median was 28 ms.
+
+- **The roll took 383 s, and no task ran again for it.** Waits were 25 to 87; 118 to 2,093 ms. `upgrade finish` then took a second. Each of 416,882 tasks got one right result, the other checks above held, and the ledger was exact.
+- **The roll called up to 26 workers `failing`,** from 137 to 324 s, though each of the 4,041 peers exited exactly once, as asked. The roll of one build had called none so, and stable peers of 0.9.0 ran until 454 s. So this is probably 0.9.0's fault, but we did not trace it.
+- **At a zone's cut,** 10 of the Python client's 592 calls in 10 s took over 1 s, and the longest 3.0 s. Before the mend it was 122 of 634, and 8.2 s. The plain client, which ignores `Allot-Slow` until a reply comes, still waited up to 6.3 s.
+- **After the power cut, starts were as quick as before only 61 s after the restart,** where the first run took 32 s. The last shard served after about 45 s, and not about 20. Shards had meanwhile come to open a page at a time, but the protocol threads were only 23 to 52% busy, and the hosts were slower. One run cannot tell the two causes apart.
+- **Shares** were 21% off in the ten minutes from the surge, which 0.9.0 handled, and 5.6% over the other 895 s. They still swung after the power cut. The mend of that, a419bd9d7, came after this build, and has not run at this size.

@@ -34,10 +34,10 @@ class ShapeTest {
   }
 
   @Test
-  void andSoItIsChosen() {
+  void aWholeNameChoosesNoMachineThatLacksTheDomain() {
     var hosts = new Hosts(List.of("w0", "w1.site"), null);
 
     assertThat(Stream.of("w0", "w0.site", "w01", "w1", "w1.site", "w1.other").filter(hosts::allow))
-        .containsExactly("w0", "w0.site", "w1", "w1.site");
+        .containsExactly("w0", "w0.site", "w1.site");
   }
 }
