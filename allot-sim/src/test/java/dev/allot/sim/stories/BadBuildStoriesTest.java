@@ -22,9 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Cases in which a roll could mistake a bad build for a good one, or a good one for bad. */
 @Tag("sweep")
 class BadBuildStoriesTest {
-  private final Stage stage =
-      new Stage(2, Map.of("a", lane(1)), peers(3, 0), peers(6, 1).asWorkerOnly());
-  private final List<SimulatedHost> workers = stage.pool.hosts().subList(3, 9);
+  private Stage stage = withWorkersOf(1);
   private final List<SimulatedHost> reached = new ArrayList<>();
 
   @Test
@@ -33,7 +31,7 @@ class BadBuildStoriesTest {
 
     roll(host -> host.machine().setLaunchesFail(true));
 
-    assertThat(reached).hasSizeLessThan(workers.size());
+    assertThat(reached).hasSizeLessThan(workers().size());
     assertThat(stage.waitingFor(stage.pool.host(0))).contains("starts no command");
   }
 
@@ -43,7 +41,7 @@ class BadBuildStoriesTest {
 
     roll(host -> host.machine().commands().setFailing(true));
 
-    assertThat(reached).hasSizeLessThan(workers.size());
+    assertThat(reached).hasSizeLessThan(workers().size());
   }
 
   @Test
@@ -52,7 +50,25 @@ class BadBuildStoriesTest {
 
     roll(_ -> stage.submit(200, TaskRequest.builder("a").command(List.of("false")).build()));
 
-    assertThat(reached).hasSameElementsAs(workers);
+    assertThat(reached).hasSameElementsAs(workers());
+  }
+
+  @Test
+  @ExpectedToFail("rolls-1: a lane counts as working until its first failure has come back")
+  void norDoesOneWhoseLastJobWorked() {
+    stage = withWorkersOf(8);
+    stage.submit(100, TaskRequest.builder("a").command(List.of("sleep", "0.1")).build());
+    stage.world.runForMs(10_000);
+    TaskRequest typo = TaskRequest.builder("a").command(List.of("false")).build();
+
+    roll(
+        _ -> {
+          if (reached.size() == 1) {
+            stage.world.afterMs(5_000, () -> stage.submit(200, typo));
+          }
+        });
+
+    assertThat(reached).hasSameElementsAs(workers());
   }
 
   @Test
@@ -64,7 +80,7 @@ class BadBuildStoriesTest {
 
     roll(_ -> {});
 
-    assertThat(reached).hasSameElementsAs(workers);
+    assertThat(reached).hasSameElementsAs(workers());
   }
 
   @Test
@@ -72,7 +88,7 @@ class BadBuildStoriesTest {
   void aBuildThatDiesAfterAMinuteDoesNotReachEveryPeer() {
     roll(host -> stage.world.afterMs(70_000, host.machine()::crash));
 
-    assertThat(reached).hasSizeLessThan(workers.size());
+    assertThat(reached).hasSizeLessThan(workers().size());
   }
 
   @Test
@@ -87,7 +103,7 @@ class BadBuildStoriesTest {
           }
         });
 
-    assertThat(reached).hasSameElementsAs(workers);
+    assertThat(reached).hasSameElementsAs(workers());
   }
 
   @Test
@@ -99,7 +115,7 @@ class BadBuildStoriesTest {
           }
         });
 
-    assertThat(reached).hasSameElementsAs(workers);
+    assertThat(reached).hasSameElementsAs(workers());
   }
 
   @Test
@@ -136,8 +152,16 @@ class BadBuildStoriesTest {
     assertThat(reached).hasSizeLessThanOrEqualTo(3);
   }
 
+  private static Stage withWorkersOf(int slots) {
+    return new Stage(2, Map.of("a", lane(1)), peers(3, 0), peers(6, slots).asWorkerOnly());
+  }
+
+  private List<SimulatedHost> workers() {
+    return stage.pool.hosts().subList(3, 9);
+  }
+
   private void roll(Consumer<SimulatedHost> afterRestart) {
-    for (SimulatedHost host : workers) {
+    for (SimulatedHost host : workers()) {
       host.setServiceManager(
           () -> {
             reached.add(host);
@@ -145,7 +169,7 @@ class BadBuildStoriesTest {
             afterRestart.accept(host);
           });
     }
-    var all = StopRequest.of(workers.stream().map(SimulatedHost::name).toArray(String[]::new));
+    var all = StopRequest.of(workers().stream().map(SimulatedHost::name).toArray(String[]::new));
     stage.<Stops>call((api, reply) -> api.planStops(StopRequest.Action.RESTART, all, reply));
     stage.world.runForMs(300_000);
   }

@@ -377,6 +377,14 @@ class JoinTokenStoriesTest {
     return id;
   }
 
+  @Test
+  @ExpectedToFail("rolls-3: a mistyped id looks like that of a worker which the view has forgotten")
+  void anIdThatNoWorkerEverHadIsNotCalledRevoked() {
+    Stage.assertFails(
+        () -> stage.<List<String>>call((api, reply) -> api.revokeWorker("8123456789abcdef", reply)),
+        ApiError.Code.NOT_FOUND);
+  }
+
   private void revokeThief(boolean wholeToken) {
     if (wholeToken) {
       Revocation answer = stage.call((api, reply) -> api.revokeToken("fleet", reply));
