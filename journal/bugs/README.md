@@ -17,6 +17,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | leans-7 in part, leans-8 | [A non-blocking pipe cuts a job's output](node-js-cut-a-jobs-output.md), and [a job misses its own last line](a-job-missed-its-own-last-lines.md). | `OutputFilesTest` |
 | Q6 | [A long write to an appended file is torn.](../trying-order-and-output-files.md) | `OutputFilesTest` |
 | Q42 | [Plain `snakemake --cluster` waits for a lost job.](snakemake-waits-for-a-lost-job.md) | `test_tools.py` |
+| rolls-1 and rolls-3, after 0.9.0 | [A team's typo halts a roll,](one-teams-typo-halted-a-roll.md) and [a mistyped id is called revoked](forgotten-worker-could-not-be-revoked.md). | `BadBuildStoriesTest`, `JoinTokenStoriesTest` |
 | Q12, Q15 | [A task succeeds at a shutdown, or though a leftover failed.](../trying-the-last-losses.md) | `MachineEndTest`, `test_open_bugs.py` |
 | Q11, and parts of day-3 and caller-14 | A Python call differs in [a library's state](../limits-that-were-bugs.md), [what a child finds above its folder](a-child-missed-the-programs-files.md), or [a table in a library's object](a-table-made-from-a-set-differed.md). | `test_silent_differences.py`, `test_surroundings.py` |
 | Q22, Q62 | [Job ids outgrow 32 bits, and a starved task is overcharged.](../limits-that-were-bugs.md) | `UnkeptJobRulesStoriesTest`, `KernelLimitsTest` |
