@@ -56,6 +56,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A second failure leaves history on two running disks.](../absent-peers.md) | `AbsentPeerTest` |
 | | [A parked task is passed in a capped lane, and cannot be requeued. A job in a step ends with its peer.](../tasks-outlive-their-peer.md#what-is-open) | `AdoptionStoriesTest`, `KeptRunTest` |
 | | [A task on several machines](../several-machines.md#what-is-left-open) is not parked or kept, retries where it failed, and holds up others while it gathers. | `GangStoriesTest` |
+| | [A rerun of very many queues is slow to cancel.](a-cancel-went-through-every-parked-queue.md) | `StepSizeStoriesTest` |
 | | `scancel JOB.STEP` is refused. | `test_steps.py` |
 | lines-4 | [A child's throwaway file fails its call.](a-child-missed-the-programs-files.md) | `test_surroundings.py` |
 | lines-5 | [A step keeps its turn against a higher priority.](lower-items-that-came-later-were-passed.md) | `LostOrderStoriesTest` |
@@ -70,6 +71,8 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | vault-6, in part | [An old client leaves the store shut.](old-clients-restore-left-the-store-shut.md) | It needs a client of 0.9.0. |
 | | [Output with a gap](../gaps-in-output.md) is called nowhere. A task waits 45 s for machines that cannot reach each other. | The first is that word's meaning in `openapi.yaml`, which clients rely on. The second is the time for which a link must outlast a cut, and nothing tells the two cases apart sooner. |
 | keys-6, in part | [Very large sets still evict each other.](large-sets-evicted-each-other.md) | It takes 8 million files. |
+| | [Some steps still grow.](../steps-of-bounded-size.md#what-is-not-bounded) | The meter sees no work in memory, and the rest is known only by reading. |
+| | [A peer that dies as it joins has a vote for 13 s.](a-dead-applicant-got-a-vote.md) | It is known only by reading. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
 | Q23, in part | [A cancel that a proxy holds up, and that nobody repeats, ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |

@@ -10,6 +10,6 @@
 
 **What failed.** With 1 s, a cancel of 1,500 queues was answered with some still waiting, which `ManyJobsStoriesTest` forbids.
 
-**What is left.** A rerun's cancel closes no control, as the rerun must take its rest later. It still goes through all its queues.
+**What is left.** A rerun's cancel closes no control, as the rerun must take its rest later. It still goes through all its queues, which `aRerunOfVeryManyQueuesIsCancelledPromptly` shows as an expected failure.
 
 **Test.** `StepSizeStoriesTest.aJobOfVeryManyQueuesIsCancelledPromptlyThoughItsShardThenMoves`.

@@ -10,11 +10,13 @@ import com.google.common.collect.Lists;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobChange;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.PoolStatus;
 import dev.allot.api.Reply;
 import dev.allot.api.Submission;
+import dev.allot.api.Task;
 import dev.allot.api.TaskPage;
 import dev.allot.api.TaskQuery;
 import dev.allot.api.TaskRequest;
@@ -35,6 +37,7 @@ import dev.allot.testkit.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
@@ -43,6 +46,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With eight times as much of what one lane can pile up, no step is over twice as large. */
 class StepSizeStoriesTest {
@@ -455,6 +459,23 @@ class StepSizeStoriesTest {
 
     assertThat(stage.running()).hasSize(1_200);
     assertThat(meter.largestBytes()).as("their queues take 6 MB").isLessThan(3 << 20);
+  }
+
+  @Test
+  @Tag("sweep")
+  @ExpectedToFail("a rerun's cancel closes no control, so it goes through every parked queue")
+  void aRerunOfVeryManyQueuesIsCancelledPromptly() {
+    Stage stage = new Stage(1, Map.of("a", lane(1)), peers(3, 16));
+    stage.submit(tasks(8_000, i -> task("j", i).priority(i).needs(List.of("absent"))));
+    PipelineStage.cancel(stage, "j");
+    stage.world.runForMs(20_000);
+    stage.rerun(new JobRerun("a", "j", Set.of(Task.State.CANCELLED), null, null, null));
+    stage.world.machines().forEach(machine -> machine.disk().setSyncDelayMs(20));
+    long fromMs = stage.world.nowMs();
+
+    PipelineStage.cancel(stage, "j.rerun-1");
+
+    assertThat(stage.world.nowMs() - fromMs).isLessThan(5_000);
   }
 
   private static Map<String, String> largeEnv(int task) {
