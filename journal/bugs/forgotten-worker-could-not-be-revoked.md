@@ -8,6 +8,6 @@ It was known from reading, and a story showed it.
 
 **Test.** `JoinTokenStoriesTest.soCanOneThatDiedBeforeHundredsOfOthersByAnIdThatItHad`. By its host's name the worker is still not found, and the story now demands that refusal. It was not run on real peers.
 
-**Cost.** The pool cannot tell a mistyped id from a forgotten one, so it takes both. A model tester showed on real peers that one wrong digit then prints `Revoked`, while the worker stays (rolls-3), where 0.9.0 refused. That is open, and no mend was tried. `anIdThatNoWorkerEverHadIsNotCalledRevoked` is expected to fail. One other worker in eight million has the same bits, and must join anew.
+**Cost.** The pool cannot tell a mistyped id from a forgotten one, so it takes both. A model tester showed on real peers that one wrong digit then prints `Revoked`, while the worker stays (rolls-3), where 0.9.0 refused. That is open: the command only says to check the id, as a mend needs a new option. `anIdThatNoWorkerEverHadIsNotCalledRevoked` is expected to fail. One other worker in eight million has the same bits, and must join anew.
 
 **The rest of Q27** needs new features. To bound the names and zones that a worker may take, a token needs new options. Giving a name to its first holder would let a thief come first, and shut the true machine out.

@@ -22,6 +22,8 @@ It was a known issue of 0.7.0, and a story in the simulator showed it.
 
 `norDoesOneWhoseCommandsStartAndThenFail` was expected to fail, and passes. Two new stories guard the other side: a team whose commands all fail, and one of whose commands 95% fail, hold up no roll. On real peers, a roll of four workers with one slot each halted after the third, in two runs, and the control reached all four. A roll does not wait for a worker's first commands, so those that follow at once are reached too. We did not trace why it was two more, and not one.
 
-The cost is that a sound worker which gets six bad commands first holds its place in the roll, until a minute after a command has worked there, or ten minutes after the last failure.
+The cost is that a sound worker which gets six bad commands first holds its place in the roll, until a minute after a command has worked there, or eleven minutes after a command last failed there whose lane worked elsewhere.
+
+At first any failure kept that hold for ten minutes more. A model tester of rolls showed that a typo and then a failing command from cron halted a roll for good (rolls-1). Now only a failure of a lane that works elsewhere does (`FailingTeamInARollStoriesTest`). A hold of two minutes was too short: the bad build then reached every worker. So a typo can still hold up a roll for eleven minutes, which `allot stops cancel HOST` ends. We kept that, as the old bug took down the whole pool. The tester's script was not run again.
 
 **A build that dies after a minute** still reaches every peer (`aBuildThatDiesAfterAMinuteDoesNotReachEveryPeer`, expected to fail). A longer trial only moves that limit, and a small pool's roll is over by then. A trial as long as the roll was weighed and not built: in a large fleet, rented workers vanish all the time, and each would halt the roll.

@@ -73,6 +73,8 @@ final class Sickness {
    */
   private boolean confirmed;
 
+  private long confirmedUntilMs = Long.MIN_VALUE;
+
   private @Nullable Trials trials;
 
   Sickness(Context context, Router router, Runnable offerAgain) {
@@ -166,7 +168,10 @@ final class Sickness {
 
   private void failed(Assignment task, long lengthMs) {
     failures++;
-    confirmed |= task.trackRecord() == TrackRecord.WORKS;
+    if (task.trackRecord() == TrackRecord.WORKS) {
+      confirmed = true;
+      confirmedUntilMs = context.loop().nowMs() + FORGOTTEN_AFTER_MS;
+    }
     failuresByTeam.merge(teamOf(task), 1, Integer::sum);
     failedLanes.put(task.team().lane(), task.team().serial());
     longestMs = Math.max(longestMs, lengthMs);
@@ -215,9 +220,9 @@ final class Sickness {
     return TeamNames.of(task.spec(), router.view().poolConfig());
   }
 
-  /** Whether no command has worked in this process, while many failed that work elsewhere. */
+  /** Whether no command has worked in this process, while many failed that still work elsewhere. */
   boolean neverWorked() {
-    return !everWorked && confirmed && failures >= FAILURES;
+    return !everWorked && failures >= FAILURES && context.loop().nowMs() < confirmedUntilMs;
   }
 
   @Nullable String trouble() {

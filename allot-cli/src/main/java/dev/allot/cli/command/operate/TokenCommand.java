@@ -208,6 +208,9 @@ public final class TokenCommand extends Subcommand {
           .printf(
               "Revoked. If the join token '%s' is still on that machine, and has not expired, revoke it too.%n",
               Text.printable(String.join("' or '", tokens)));
+      if (name.matches("[0-9a-f]{16}")) {
+        err().println("The pool also takes an id that it does not know, so check this one.");
+      }
       return OK;
     }
   }
