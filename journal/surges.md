@@ -131,7 +131,7 @@ Those 18 surges were projected from 22 s on 400 workers, where the smallest team
 
 ## The guard
 
-Of the fresh workloads 9410001 to 9410500, **14 (2.8%) fail** by the mended judge, and 17 by either. Nine leave a backlog under half its due, and were not traced. One later change touches only shared caps, so the 27 workloads that have one were run again, and the same three failed. Seeds 77001 to 77200 had 16 failures just before these mends, and were not run again as a whole. So the fall from 6% may be partly the draw.
+Of the fresh workloads 9410001 to 9410500, **14 (2.8%) fail** by the mended judge, and 17 by either. Nine leave a backlog under half its due, and were not traced. One later change touches only shared caps, so the 27 workloads that have one were run again, and the same three failed. Seeds 77001 to 77200 had 16 failures just before these mends, and 15 after them, with five backlogs under half both times. So the fall from 6% is mostly the draw.
 
 ## Credited as they end
 

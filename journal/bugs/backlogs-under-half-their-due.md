@@ -1,6 +1,6 @@
 # Backlogs under half their due (seeds 77001 to 77200)
 
-**Three causes are mended.** Six of these random workloads left a backlog under half its due on 0.9.0, and seven after the change to surges. Each change redraws the runs. On 0d140cf53 five did, and we traced those by what each peer ran in every second. 77120 had been traced before, and 77073 no longer fails, so only its workload was read.
+**Three causes are mended.** Six of these random workloads left a backlog under half its due on 0.9.0, and seven after the change to surges. Each change redraws the runs. On 0d140cf53 five did, and we traced those by what each peer ran in every second. 77120 had been traced before, and 77073 comes and goes with the draw. After the mends, 77155 is under half too, and was not traced.
 
 | Seed | What holds the lane back | Verdict |
 | --- | --- | --- |
