@@ -21,21 +21,30 @@ final class HeardLanes {
   /** A lane that rests is forgotten once its word has failed to come this often. */
   private static final int RESTS_AWAITED = 4;
 
-  /** After a stop of all stable peers, the shards open one by one over about half this time. */
-  private static final long SHARDS_AWAITED_MS = 30_000;
+  /** After a stop of all stable peers, the shards open one by one. A lost one never does. */
+  private static final long NEXT_SHARD_AWAITED_MS = 8_000;
 
   private Map<Integer, Heard> lanes = new LinkedHashMap<>();
 
   private long listeningSinceMs;
-  private long allShardsAtMs = Long.MIN_VALUE;
+  private int mostShards;
+  private long completeFromMs;
   private long readAtMs = Long.MIN_VALUE;
 
   /** {@code atMs} is when it last stood, which may be long after it was said. */
   private record Heard(PeerId decider, LaneReport report, long saidAtMs, long atMs) {}
 
   List<LaneReport> read(LoadTable table, DeciderRing deciders, long nowMs) {
-    allShardsAtMs = table.hasAllShards() ? nowMs : allShardsAtMs;
-    listeningSinceMs = readAtMs < nowMs - HANDOVER_MS ? nowMs : listeningSinceMs;
+    if (readAtMs < nowMs - HANDOVER_MS) {
+      listeningSinceMs = nowMs;
+      mostShards = -1;
+    }
+    int shards = table.shards().size();
+    if (shards > mostShards && (mostShards < 0 || nowMs < completeFromMs)) {
+      mostShards = shards;
+      completeFromMs =
+          table.hasAllShards() ? listeningSinceMs + HANDOVER_MS : nowMs + NEXT_SHARD_AWAITED_MS;
+    }
     readAtMs = nowMs;
     Map<Integer, Heard> before = lanes;
     lanes = LinkedHashMap.newLinkedHashMap(before.size());
@@ -64,7 +73,6 @@ final class HeardLanes {
 
   /** A new owner has no last word of lanes whose deciders have moved, or whose shards are shut. */
   boolean complete(long nowMs) {
-    long waitsMs = allShardsAtMs >= listeningSinceMs ? HANDOVER_MS : SHARDS_AWAITED_MS;
-    return readAtMs >= nowMs - HANDOVER_MS && nowMs - listeningSinceMs >= waitsMs;
+    return readAtMs >= nowMs - HANDOVER_MS && nowMs >= completeFromMs;
   }
 }
