@@ -10,4 +10,4 @@ A model tester of the clients' fixes found it. 0.9.0 has it too.
 
 **Cost.** Where both `w0` and `w0.site` are members, neither can be chosen alone by name, so it needs a label. A namesake that joins after the task was accepted can get it.
 
-**Tests.** `test_a_host_is_found_with_or_without_its_domain` in `test_open_bugs.py`, `ShapeTest` and `NamedHostsStoriesTest`.
+**Tests.** `test_a_host_is_found_without_its_domain_and_never_by_one_that_it_lacks` in `test_open_bugs.py`, `ShapeTest` and `NamedHostsStoriesTest`.

@@ -90,11 +90,13 @@ class OpenBugs(PoolTestCase):
         stored = {task.key: task.accepted_at_ms for task in self.client.tasks("a", job="steps")}
         self.assertLess(stored["steps:2"], stored["steps:40"])
 
-    def test_a_host_is_found_with_or_without_its_domain(self) -> None:
+    def test_a_host_is_found_without_its_domain_and_never_by_one_that_it_lacks(self) -> None:
         host = self.client.peers()["peers"][0]["host"]
-        other = host.split(".")[0] if "." in host else f"{host}.site.test"
-        [sent] = self.client.submit([TaskRequest("a", ["true"], hosts=[other])])
+        [sent] = self.client.submit([TaskRequest("a", ["true"], hosts=[host.split(".")[0]])])
         self.assertEqual(self.client.task(str(sent.id), wait_s=30).state, "succeeded")
+        if "." not in host:
+            with self.assertRaisesRegex(AllotError, f"give '{host}'"):
+                self.client.submit([TaskRequest("a", ["true"], hosts=[f"{host}.site.test"])])
 
     def test_a_follower_by_id_waits_for_the_later_tasks_of_its_call(self) -> None:
         self.client.submit([TaskRequest("a", ["true"], job="by-id")])
