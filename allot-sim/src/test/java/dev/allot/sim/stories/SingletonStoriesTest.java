@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.allot.api.ApiError;
 import dev.allot.api.Job;
 import dev.allot.api.JobClose;
+import dev.allot.api.JobRerun;
 import dev.allot.api.Lanes;
 import dev.allot.api.OpenPart;
 import dev.allot.api.Reply;
+import dev.allot.api.RerunProgress;
 import dev.allot.api.Submission;
 import dev.allot.api.TaskRequest;
+import dev.allot.api.Token;
 import dev.allot.gateway.submit.Caller;
 import dev.allot.rpc.CallMessage;
 import dev.allot.rpc.Request;
@@ -245,6 +248,47 @@ class SingletonStoriesTest {
     restored.world.runForMs(90_000);
 
     assertThat(PipelineStage.job(restored, "j2").succeeded()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail("lines-7: the search for cycles knows no lines")
+  void anOpenOneIsRefusedATaskThatFollowsALaterJobOfItsLine() {
+    stage.submit(1, sleep("j0", 10).singleton("line").jobSize(2).build());
+    stage.submit(job(1, 1, 10));
+    TaskRequest late =
+        sleep("j0", 10).singleton("line").jobSize(2).key("late").after(List.of("j1")).build();
+
+    Stage.assertFails(() -> stage.send(List.of(late)), ApiError.Code.INVALID);
+  }
+
+  @Test
+  void oneWaitsForARerunOfItsLine() {
+    assertWaitsForARerunBy("member");
+  }
+
+  @Test
+  @ExpectedToFail("lines-8: a rerun joins the line of the token that makes it")
+  void alsoForOneThatItsGroupsTokenHasMade() {
+    assertWaitsForARerunBy("group");
+  }
+
+  private void assertWaitsForARerunBy(String token) {
+    stage.forceLanes(Map.of("a", new Lanes.Node(1, null, null, null, Map.of("x", Stage.lane(1)))));
+    stage.addToken(new Token("member", "a/x", null, null, null, null));
+    stage.addToken(new Token("group", "a", null, null, null, null));
+    TaskRequest.Builder task = TaskRequest.builder("a/x").singleton("line").timeLimitMs(5_000L);
+    List<TaskRequest> first = List.of(task.job("j0").sleepMs(60_000L).build());
+    List<TaskRequest> next = List.of(task.job("j1").sleepMs(10L).build());
+    stage.<List<Submission>>as("member", (api, reply) -> api.submit(first, reply));
+    stage.world.runForMs(10_000);
+    var rerun = new JobRerun("a/x", "j0", null, null, null, null);
+    stage.<RerunProgress>as(token, (api, reply) -> api.rerunJob(rerun, null, reply));
+    stage.<List<Submission>>as("member", (api, reply) -> api.submit(next, reply));
+    stage.world.runForMs(2_000);
+
+    assertThat(PipelineStage.job(stage, "j1").succeeded()).isZero();
+    stage.world.runForMs(10_000);
+    assertThat(PipelineStage.job(stage, "j1").succeeded()).isEqualTo(1);
   }
 
   @Test
