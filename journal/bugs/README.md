@@ -60,6 +60,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | `scancel JOB.STEP` is refused. | `test_steps.py` |
 | lines-4 | [A child's throwaway file fails its call.](a-child-missed-the-programs-files.md) | `test_surroundings.py` |
 | lines-5 | [A step keeps its turn against a higher priority.](lower-items-that-came-later-were-passed.md) | `LostOrderStoriesTest` |
+| lines-7, lines-8 | [A line misses a cycle, and a group's rerun.](lines-miss-a-cycle-and-a-groups-rerun.md) | `SingletonStoriesTest` |
 | keeper-9 | [A singleton and a rerun wait for each other after a restore.](singletons-of-different-lanes-overlapped.md) | `SingletonStoriesTest` |
 | turns-14, in part | [A clean exit can fail an executor's job.](exit-failed-an-executors-job.md) | `test_executor_job.py` |
 
@@ -75,6 +76,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [A peer that dies as it joins has a vote for 13 s.](a-dead-applicant-got-a-vote.md) | It is known only by reading. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
 | Q23, in part | [A cancel that a proxy holds up, and that nobody repeats, ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
+| Seed 9301968, in part | [A peer that dies as it joins has a vote for 13 s.](a-dead-applicant-got-a-vote.md) | The pool cannot tell it from a member that has died, and plain tests require the wait for such a disk. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |
 | N62 | [Layers with `urls` are refused](two-valid-images-do-not-run.md), and [loose data files do not travel](calls-lost-the-context-and-arguments.md). | Both are on purpose, as either fix would open a hole. |
 | Q5, Q43 | A job from before level 7 can lack its list of files, or wait for one that waits for it. | No running code can write such rows. |

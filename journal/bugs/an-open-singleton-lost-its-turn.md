@@ -1,6 +1,6 @@
-# An open singleton lost its turn (turns-1, turns-2, turns-4, turns-11 and lines-1)
+# An open singleton lost its turn (turns-1, turns-2, turns-4, turns-11, keeper-2, keeper-8, wires-2 and lines-1)
 
-A model tester of jobs found these in [the new lines](../lines-of-singletons.md). They were never released.
+A model tester of jobs found these in [the new lines](../lines-of-singletons.md). Testers of the operator's tools and of the network met the same faults. They were never released.
 
 **How it showed.** Two executors with one `singleton` ran their steps in between each other's. A follower took the turn from the job that it waited for. Jobs of one request took their places in any order, and then waited for each other. A lane that was full of followers refused a singleton's rest for ever.
 
