@@ -25,7 +25,7 @@ Simulated, it had a share error of 1.4% on `larkspur-400.json` and 0.12% on `thi
 
 | Area | Entries |
 | --- | --- |
-| The bugs of 0.9.0 | [what became of the known ones](known-bugs-of-0.9.md), [steps of bounded size](steps-of-bounded-size.md), [cheap views](cheap-views.md), [one rule for order](one-rule-for-order.md), [lines of singletons](lines-of-singletons.md), [rerunning the finds of jobs](rerunning-the-finds-of-jobs.md), [a run's phase and clock](run-phase-and-clock.md), [the operator's last bugs](trying-the-operators-last-bugs.md), [gaps in output](gaps-in-output.md), [short output in a crash](short-output-in-a-crash.md), [trying the last losses](trying-the-last-losses.md), [second copies of output](second-copies-of-output.md), [whole reads and writes](whole-reads-and-writes.md), [refusing filled caches](refusing-filled-caches.md), [checks after a call](checks-after-a-call.md), [the speed of a backup](speed-of-a-backup.md), [the interfaces after the fixes](timing-after-the-fixes.md), [limits that were bugs](limits-that-were-bugs.md) |
+| The bugs of 0.9.0 | [what became of the known ones](known-bugs-of-0.9.md), [steps of bounded size](steps-of-bounded-size.md), [cheap views](cheap-views.md), [one rule for order](one-rule-for-order.md), [lines of singletons](lines-of-singletons.md), [rerunning the finds of jobs](rerunning-the-finds-of-jobs.md), [a run's phase and clock](run-phase-and-clock.md), [the operator's last bugs](trying-the-operators-last-bugs.md), [gaps in output](gaps-in-output.md), [short output in a crash](short-output-in-a-crash.md), [trying the last losses](trying-the-last-losses.md), [second copies of output](second-copies-of-output.md), [the worker after the fixes](workers-after-the-fixes.md), [whole reads and writes](whole-reads-and-writes.md), [refusing filled caches](refusing-filled-caches.md), [checks after a call](checks-after-a-call.md), [the speed of a backup](speed-of-a-backup.md), [the interfaces after the fixes](timing-after-the-fixes.md), [limits that were bugs](limits-that-were-bugs.md) |
 | Ending losses at level 7 | [leaving a level behind](leaving-a-level-behind.md), [sealing jobs](sealing-jobs.md), [backups hold files](backups-hold-files.md), [expired results leave rows](expired-results-leave-rows.md), [where output is](where-output-is.md), [output files behind a pipe](output-files-behind-a-pipe.md), [comparing on the peer](comparing-on-the-peer.md), [the lease](task-lease.md), [a machine's end](machine-end.md), [time limits of slowed tasks](time-limits-of-slowed-tasks.md), [memory without cgroups](memory-without-cgroups.md), [waiting for resume](waiting-for-resume.md), [changed modules](changed-modules.md), [exclusive tasks](exclusive-tasks.md), [limited jobs in order](limited-jobs-in-order.md), and their trials: [seals](trying-seals.md), [stored bytes](trying-stored-bytes.md), [the lease](trying-the-lease.md), [resume](trying-resume.md), [modules](trying-changed-modules.md), [order and output files](trying-order-and-output-files.md) |
 | A pool that is never wholly well | [urgent starts](urgent-starts.md), [slow stable peers](slow-stable-peers.md), [bulk work goes last](bulk-work.md), [sick workers](sick-workers.md), [long tasks outlive a silent worker](adoption.md), [waking few threads](waking-few.md), [a thread for the workers' links](link-thread.md), [returning workers](returning-workers.md), [a worker's compilers](compilers-on-workers.md), [GPU pools](gpu-pools.md), [where the time goes at full size](where-the-time-goes.md), [4,000 workers through faults](full-size-through-faults.md), [steady starts](steady-starts.md), [watching sleepers](watching-sleepers.md), [short turns under overload](short-turns.md), [the rate of young peers](young-peers-rate.md), [tasks outlive their peer](tasks-outlive-their-peer.md), [an absent peer keeps its copies](absent-peers.md), [join tokens](join-tokens.md) |
 | An old pool | [listing jobs](listing-jobs.md), [arrays and common parts](arrays-and-common-parts.md), [its chores](chores-of-an-old-pool.md), [cold reads](cold-reads.md), [half a day of history](a-day-of-history.md), [a whole one](an-old-pool-at-its-limits.md), [copying in bulk](copying-in-bulk.md), [lanes that rest](resting-lanes.md), [fewer packets](fewer-packets.md) |

@@ -39,7 +39,7 @@ A model tester of the copies found these faults of the first version, none of th
 | copies-9 | `drain --within` ended a stable peer before its stopped task's short output had a file. | A draining peer copies short output at once, as a worker does. The holder no longer waits for an attempt's end to be recorded, as that may wait for the drain. |
 | copies-11 | A token worker's second copies waited at the desk behind its calls to a silent store. | Their lines have turns of their own. |
 
-`test_backup_files.py` has the first, and `SecondCopiesTest` the next four and copies-8. The others were shown only by the tester's scripts.
+`test_backup_files.py` has the first, and `SecondCopiesTest` the next four and copies-8. The others were shown only by the tester's scripts. The script of each now holds.
 
 ## What it costs
 

@@ -15,9 +15,9 @@ At 0d140cf53 we ran the 44 scripts of the worker's bugs in 0.9.0: core-1 to 11, 
 | --- | --- | --- | --- |
 | Core, seed 1, 17 faults | 91522423a | 2,178 | One check broke. A task that was meant to pass its limit of 57 s was stopped then, but had logged nothing for 1.3 s of it, which the checker leaves out. It was not suspended. |
 | Core, seed 2, 14 faults | 61141a43e | 2,030 | One check broke twice. Two brief tasks were charged 2.8 s a slot, where 2.5 s is allowed. They had waited 2 s behind other launches of a worker that had just started. |
-CORE3
+| The same seed again, with no builds beside it, 13 faults | 61141a43e | 2,479 | Every check held. |
 | Ranks, seeds 1 and 2, faults of all peers | Those two | 140 and 168 | Both held. |
-| Ranks, faults of stable peers alone | Those two | RANKS |
+| Ranks, faults of stable peers alone | Those two | 140 each | Both held. |
 
 We take both breaks for the known issue that waits for a CPU are charged and count toward a limit. No storm lost a task, a result or a byte.
 
