@@ -75,6 +75,7 @@ Each test asserts the right behaviour, and is marked as expected to fail.
 | | [Some steps still grow.](../steps-of-bounded-size.md#what-is-not-bounded) | The meter sees no work in memory, and the rest is known only by reading. |
 | | [A peer that dies as it joins has a vote for 13 s.](a-dead-applicant-got-a-vote.md) | It is known only by reading. |
 | guard-3, in part | [A large array takes minutes to rerun.](a-large-arrays-results-are-slow.md) | It is a matter of speed, and takes minutes to show. |
+| keeper-1, in part | [A line of singletons can still be stuck after a restore.](singletons-of-different-lanes-overlapped.md) | Its cause is not found, and it showed only on real peers, in half of the runs. |
 | Q23, in part | [A cancel that a proxy holds up, and that nobody repeats, ends newer work.](a-late-cancel-ended-newer-work.md) | The pool cannot tell it from a new one, so a test of it would forbid every plain cancel. |
 | Seed 9301968, in part | [A peer that dies as it joins has a vote for 13 s.](a-dead-applicant-got-a-vote.md) | The pool cannot tell it from a member that has died, and plain tests require the wait for such a disk. |
 | Q17 | [A refused fork is missed.](../limits-that-were-bugs.md) | It needs a host with only cgroup v2 and a closed kernel log. |

@@ -25,3 +25,5 @@ Each queue now stores its place before its task is confirmed. In each new era, s
 | A rerun takes its job's old place. | That is right, but needs the place in the job's record and in the rerun's request. |
 
 **Tests.** `SingletonStoriesTest` has the old expected failure as a plain test, restores, three ways of losing the lines' shard, and an expected failure for the rerun.
+
+**Still open.** A model tester of these mends saw keeper-1's script fail in 2 of 4 runs at 05d9a5ab8, on crowded cores, with 1 and 2 of 24 lines stuck after a restore. Before the mends it was 6 and 8. One job waits only for its turn, and the next only for that job. The cause is not found, so no story shows this form.
