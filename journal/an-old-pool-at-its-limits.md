@@ -34,4 +34,4 @@ Each peer kept 9.7 GB on disk. Its memory was 1.3 to 1.6 GB after nine minutes a
 - **A refill is slow.** After six minutes the wiped peer had 3.5 of its 9.7 GB, though the other three kept three copies meanwhile.
 - **One peer was relieved eight times.** Its host withheld twice as much time from it as from the next, so the relief was probably right.
 
-The second backup, the end of the refill and the expiry of everything had not finished when this was written.
+The second backup went through the crash and the wipe, took 951 s, and checked as whole. The wiped peer had all its data within 21 minutes. We then let all results expire at once. After 12 minutes each disk was down to about 5 GB and all shards served, and we ended the run there, so we have no waits for that span.

@@ -48,7 +48,8 @@ class RunControlTest {
         submit(
             "",
             """
-            body='trap "echo $0" USR1; trap exit USR2; : >$0; while :; do read -t 0.05 <>idle; done'
+            body='trap "echo $0" USR1; trap over=1 USR2; : >$0
+              until ((over)); do read -t 0.05 <>idle || :; done'
             mkfifo idle
             MARK=1 bash -c "$body" marked &
             bash -c "$body" plain &
